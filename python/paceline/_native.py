@@ -208,6 +208,8 @@ _PARAMETERS = {
     "worker_resume": (_P,),
     "worker_barrier": (_P, c_char_p, c_uint64, c_double),
     "worker_reach_barrier": (_P, c_char_p, c_uint64),
+    "worker_take_seat": (_P, c_char_p, c_double),
+    "worker_leave_seat": (_P, c_char_p),
     "worker_leave_barrier": (_P,),
     "worker_came_late": (_P, _P),
     "worker_finished_examples": (_P, _P),

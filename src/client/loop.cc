@@ -62,13 +62,14 @@ void ExplainEmptyPass(Driver& driver, const Pass& pass, const pb::Outcome& finis
 bool TryToBegin(Worker::State& worker, Session& session, const Pass* pass, Step::State& step) {
   Membership& membership = worker.Usable(session);
   worker.ThrowIfPaused();
-  if (!membership.refusal().empty() && worker.told_refused != membership.member()) {
-    worker.ThrowRefused(membership.member(), membership.refusal());
+  if (!membership.refusal().empty() && worker.told_refused < membership.refused_member()) {
+    worker.ThrowRefused(membership.refused_member(), membership.refusal());
   }
   const Version rollback = session.view().rolled_back_at();
   if (std::exchange(worker.told_rollback, rollback) != rollback && worker.latest)
     worker.driver.Log(kRolledBack);
   if (std::exchange(worker.open, false)) membership.AbandonStep();
+  membership.stops().OnLoop();
   if (membership.stopped()) {
     if (!std::exchange(worker.told_stopped, true)) worker.driver.Log(kStopped);
     membership.EndLoop();
@@ -187,34 +188,12 @@ void Worker::resume() {
 
 void Worker::stop_job(Timeout timeout) {
   pb::Command command = state_->With([&](Membership& membership) {
-    if (!state_->unfinished_stop) state_->unfinished_stop = membership.StopCommand();
+    if (!state_->unfinished_stop) state_->unfinished_stop = membership.stops().Request();
     return *state_->unfinished_stop;
   });
   command.set_author(name());
   state_->driver.Run("to stop the job", std::move(command), DeadlineAfter(timeout));
   state_->driver.With([&](Session&) { state_->unfinished_stop.reset(); });
-}
-
-void Worker::barrier(std::string_view name, uint64_t number, Timeout timeout) {
-  CheckName("a barrier", name);
-  // A call that only asks keeps its clock, so that lockstep takes no step without this worker.
-  const bool pauses = !timeout || timeout->count() > 0;
-  pauses ? pause(timeout) : state_->AwaitPushes(DeadlineAfter(timeout));
-  const absl::Cleanup go_on = [&] {
-    if (pauses) resume();
-  };
-  state_->With([&](Membership& membership) { membership.Reach(name, number, /*waits=*/true); });
-  state_->driver.Await("at a barrier", DeadlineAfter(timeout),
-                       [&](Session& session) { return state_->Usable(session).TryPass(name); });
-}
-
-void Worker::reach_barrier(std::string_view name, uint64_t number) {
-  CheckName("a barrier", name);
-  state_->driver.With([&](Session& session) { session.membership().Reach(name, number); });
-}
-
-void Worker::leave_barrier() {
-  state_->driver.With([](Session& session) { session.membership().Reach("", 0); });
 }
 
 bool Worker::came_late() const {
@@ -233,7 +212,7 @@ PassProgress Step::pass_progress() const {
     const double trained = share.TrainedBatches(state_->examples.of_batch);
     const bool counts = state_->examples.of_batch > 0;
     return PassProgress{trained, counts ? trained + share.batches_left() : share.all_batches(),
-                        membership.company().sharers(), share.all_batches()};
+                        membership.sharers(), share.all_batches()};
   });
 }
 
@@ -257,7 +236,7 @@ bool Worker::stopped() const {
 
 void Worker::clear_stop() {
   state_->With([&](Membership& membership) {
-    membership.ClearStop();
+    membership.stops().Clear();
     state_->told_stopped = false;
     state_->unfinished_stop.reset();
   });

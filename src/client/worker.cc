@@ -12,6 +12,7 @@
 #include "client/worker_state.h"
 #include "core/model/routing.h"
 #include "core/model/size_limits.h"
+#include "core/protocol/ledger/meetings.h"
 #include "core/protocol/ledger/settings.h"
 
 namespace paceline {
@@ -268,7 +269,9 @@ void Worker::close(Timeout timeout) {
     if (worker.told_replaced) return true;
     worker.ThrowIfReplaced(membership);
     if (!std::exchange(worker.closing, true)) membership.Leave();
-    return membership.state() == Membership::State::kLeft && !session.Withdrawing();
+    const pb::WorkerRecord& record = session.view().worker();
+    const bool holds_seats = record.session() == worker.driver.config().session && IsSeated(record);
+    return membership.state() == Membership::State::kLeft && !session.Withdrawing() && !holds_seats;
   });
   worker.driver.Stop();
   ThrowForUnseenDrops(worker);

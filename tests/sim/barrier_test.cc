@@ -40,7 +40,7 @@ TEST_F(Barrier, IsNamedInTheStatusOnlyWhileSomebodyWaitsThere) {
   worker(1).Reach(1);
   RunFor(1s);
   EXPECT_THAT(job_->ActiveCoordinator().Status().waiting_for(), Not(HasSubstr("barrier")));
-  worker(0).PauseFor(60s);
+  worker(0).WaitAt(2, 0, 1ms);
   RunFor(1s);
   EXPECT_THAT(job_->ActiveCoordinator().Status().waiting_for(), HasSubstr("w1 to reach barrier 2"));
 }

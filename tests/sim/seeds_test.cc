@@ -87,6 +87,12 @@ TEST(Seeds, KeepEveryPromiseAndReachEveryRarePath) {
   for (const std::string_view path : kRarePaths) EXPECT_THAT(findings.counts, Contains(Key(path)));
 }
 
+TEST(Seeds, WithBarriersKeepEveryPromise) {
+  const Findings findings = RunSeeds(kFirstSeedWithBarriers, 1000, UsableCores(), 1);
+  ASSERT_THAT(findings.failures, IsEmpty());
+  EXPECT_THAT(findings.counts, Contains(Key("barrier passed without a worker that is gone")));
+}
+
 // Each has failed on some build. A change to the protocol gives a seed another run, so their causes
 // have stories too.
 TEST(Seeds, ThatOnceFailedKeepEveryPromise) {

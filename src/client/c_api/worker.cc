@@ -145,6 +145,15 @@ paceline_result paceline_worker_leave_barrier(paceline_worker* worker) {
   return Guard([&] { worker->object.leave_barrier(); });
 }
 
+paceline_result paceline_worker_take_seat(paceline_worker* worker, const char* json,
+                                          double timeout) {
+  return Guard([&] { worker->object.take_seat(json, Seconds(timeout)); });
+}
+
+paceline_result paceline_worker_leave_seat(paceline_worker* worker, const char* barrier) {
+  return Guard([&] { worker->object.leave_seat(barrier); });
+}
+
 paceline_result paceline_worker_came_late(const paceline_worker* worker, bool* came_late) {
   return Guard([&] { *came_late = worker->object.came_late(); });
 }

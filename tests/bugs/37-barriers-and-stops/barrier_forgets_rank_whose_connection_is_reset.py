@@ -15,7 +15,6 @@ Cause: src/core/protocol/coordinator/client_roster.cc, OnDisconnect erases a cli
   opens them.
 """
 
-# Open: wrong answer.
 import os
 import sys
 import time

@@ -15,7 +15,6 @@ Cause: src/core/protocol/client/company.h. `reached_by_all` starts at 0, so AllH
   Companies::Review knows only the rank's last beat, which names no barrier.
 """
 
-# Open: wrong answer.
 import os
 import sys
 import time

@@ -15,7 +15,6 @@ Cause: src/core/protocol/coordinator/companies.cc, Review. It computes `reached_
   remembers that a barrier had opened for a rank that has yet to hear of it.
 """
 
-# Open: wrong answer.
 import threading
 import time
 

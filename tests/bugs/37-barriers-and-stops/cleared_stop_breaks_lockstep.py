@@ -16,7 +16,6 @@ Cause: src/core/protocol/client/membership.cc. Activity() says STOPPED while `st
   WorkerWatch::HasStalled parks a STOPPED worker as soon as anyone waits.
 """
 
-# Open: wrong answer.
 # Variants: --paused
 import sys
 import threading

@@ -15,7 +15,6 @@ Cause: src/core/protocol/client/membership.cc, Membership::StopCommand, sends th
   reach.
 """
 
-# Open: wrong answer.
 import threading
 import time
 

@@ -14,7 +14,6 @@ Cause: src/core/protocol/coordinator/companies.cc, Companies::HoldForParked, hol
   to park again, since a worker that did not pause has pushed the clock (Pushers::GoOnWithout).
 """
 
-# Open: hang.
 import multiprocessing
 import time
 

@@ -13,7 +13,6 @@ Cause: src/client/loop.cc, Worker::barrier. AwaitPushes with timeout 0 throws be
   any step is unsaved.
 """
 
-# Open: hang.
 import threading
 import time
 

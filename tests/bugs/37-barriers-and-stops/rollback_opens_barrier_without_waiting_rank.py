@@ -16,7 +16,6 @@ Cause: src/core/protocol/ledger/awaited.cc, Ledger::Dismiss, makes a parked work
   and Membership::OnView obeys `unpark` only in state kParked.
 """
 
-# Open: wrong answer.
 import tempfile
 import threading
 import time

@@ -16,7 +16,6 @@ Cause: src/core/protocol/client/company.h, Company::Reach, keeps one place for a
   worker there.
 """
 
-# Open: wrong answer.
 import threading
 import time
 

@@ -12,7 +12,6 @@ Cause: src/client/loop.cc, Worker::barrier gives the whole timeout to pause(), a
   the same way.
 """
 
-# Open: broken promise.
 import threading
 import time
 

@@ -430,7 +430,7 @@ def test_a_worker_that_was_left_behind_takes_the_jobs_state_and_decides_nothing(
     with launch(job) as (model, late), launch(job) as (_, other):
         epochs = late.epochs("run", 4, state := {"best": 9})
         assert next(epochs) == 0
-        late.worker._reach_barrier("paceline.", 0)  # As when it is declared dead.
+        late._rig.course._meeting.leave()  # As when it is declared dead.
         for epoch in other.epochs("run", 2, others := {"best": 9}):
             others["best"] = 5 - epoch
         if ends == "loop":

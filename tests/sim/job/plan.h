@@ -47,7 +47,8 @@ struct Plan {
   pb::Optimizer::Kind optimizer = pb::Optimizer::ADAGRAD;
   // The reference model knows no damping for age, so only a job that stays in lockstep may have it.
   bool age_aware = false;
-  uint64_t pass_items = 0;  // If positive, workers go through one such pass after another.
+  uint64_t pass_items = 0;    // If positive, workers go through one such pass after another.
+  bool has_barriers = false;  // Workers meet at one every few steps.
   int host_groups = 0;
   bool in_waves = false;  // Most workers read a preview in most steps, if the mode lets them.
   bool shards_share_hosts = false;  // By their addresses, with all first primaries on one.

@@ -41,6 +41,7 @@ void History::NoteUpload(Peer session, uint64_t sequence, const Cells& values) {
 }
 
 void History::Commit(const pb::Manifest& manifest) {
+  barriers_.OnCommit(manifest, ledger_);
   world_.Trace("oracle", "version {} is round {}", manifest.version(), manifest.round());
   if (manifest.has_genesis()) SetMode(ModeIn(manifest.genesis()), 0);
   if (manifest.has_auto_bound()) {

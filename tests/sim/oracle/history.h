@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/protocol/ledger/ledger.h"
+#include "sim/oracle/barrier_oracle.h"
 #include "sim/oracle/reference_model.h"
 #include "sim/world/world.h"
 
@@ -73,6 +74,7 @@ class History {
     return declarations_.contains({session, sequence});
   }
   const Ledger& ledger() const { return ledger_; }
+  BarrierOracle& barriers() { return barriers_; }
 
  private:
   using CommandId = std::pair<Peer, uint64_t>;
@@ -101,6 +103,7 @@ class History {
 
   World& world_;
   Ledger ledger_;
+  BarrierOracle barriers_{world_};
   std::vector<State> states_{1};
   std::map<StepId, PushedStep> steps_;
   std::map<std::string, std::vector<StepId>> saved_by_name_;

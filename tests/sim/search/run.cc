@@ -33,6 +33,7 @@ Plan PlanWithLimits(World& world) {
   if (world.seed() % 4 == 1) plan.habits.coarsest = Encoding::kInt8;
   plan.limits.answer_piece_bytes = 64;
   plan.own_etcd = world.seed() % 5 < 2;
+  plan.has_barriers = world.seed() >= kFirstSeedWithBarriers;
   return plan;
 }
 
@@ -228,6 +229,10 @@ class Run {
       world_.Count("link left cut");
       has_cut_link_ = true;
       cut_worker_ = faults_.CutOneLink();
+      // It may never end its step, and a barrier rightly waits for one that keeps trying.
+      for (Worker* worker : cluster_.RunningWorkers()) {
+        if (worker == cut_worker_) worker->LeaveBarriers();
+      }
     }
   }
 

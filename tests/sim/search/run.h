@@ -15,6 +15,9 @@ struct Findings {
   uint64_t seeds = 0;
 };
 
+// From this seed on, the workers also meet at barriers.
+constexpr uint64_t kFirstSeedWithBarriers = 1'000'000'000;
+
 // One random job under random faults. The same seed always gives the same run.
 Findings RunSeed(uint64_t seed, std::ostream* trace = nullptr);
 

@@ -1,16 +1,19 @@
 """Where a worker is in its script, as a number of a barrier at which others can wait for it."""
 
 import hashlib
+import weakref
 from enum import IntEnum
 from functools import partial
 from typing import NamedTuple
 
 import paceline
+from paceline import _native
 from paceline.torch.state.epochs import Epochs
 
 _OWN = "paceline."  # A worker is at one such barrier, besides any of its script's.
 _NAME_BYTES = 255
 _MOST_LOOPS, _MOST_EDITS = 2**24, 2**14  # That leaves room for 2**24 epochs.
+_barriers: "weakref.WeakKeyDictionary[paceline.Worker, str]" = weakref.WeakKeyDictionary()
 
 
 class Stage(IntEnum):
@@ -47,6 +50,9 @@ class Meeting:
 
     def announce(self, stage: Stage) -> None:
         self._worker._reach_barrier(self._barrier(), self.place.number(stage))
+        if _barriers.get(self._worker) != self._barrier():
+            self.leave()
+        _barriers[self._worker] = self._barrier()
 
     def await_others(self, stage: Stage, timeout: float | None = None) -> None:
         """Announces that stage, and waits until all are there or beyond it."""
@@ -58,7 +64,8 @@ class Meeting:
             self.epochs.meet(number, barrier)
 
     def leave(self) -> None:
-        self._worker._reach_barrier(_OWN, 0)
+        if (barrier := _barriers.pop(self._worker, None)) is not None:
+            _native.call("worker_leave_seat", self._worker._handle.pointer, barrier.encode())
 
     def _barrier(self) -> str:
         name = _OWN + self.place.origin

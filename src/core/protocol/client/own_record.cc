@@ -44,6 +44,7 @@ bool OwnRecord::Complete(pb::LedgerView& view) {
     Recollect(view.version(), std::nullopt);
   }
   if (recollection_->has_record()) *view.mutable_worker() = recollection_->record();
+  if (view.has_worker()) view.mutable_worker()->clear_attendance();  // Only the ledger has seats.
   return true;
 }
 

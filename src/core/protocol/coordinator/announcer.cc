@@ -129,10 +129,13 @@ void Announcer::Acknowledge(const pb::Manifest& manifest) {
     const pb::WorkerBeat& worker = client.beat.worker();
     const bool joining = worker.has_join_replacing() && !manifest.joins().empty();
     const bool asking = !client.beat.commands().empty() && !manifest.commands().empty();
+    const bool unseated = !manifest.arrivals().empty() && worker.attendance().sequence() > 0 &&
+                          worker.attendance().seats().empty();
     const bool in_round =
         worker.member() != 0 && std::ranges::binary_search(members, worker.member());
-    const bool concerned = joining || asking || in_round || client.HasYetToHearOfRelease() ||
-                           ClocksConcern(client, tip_);
+    const bool concerned = joining || asking || unseated || in_round ||
+                           client.HasYetToHearOfRelease() || ClocksConcern(client, tip_) ||
+                           SeatsConcern(client, tip_);
     if (concerned && clients_.IsPresent(client)) SendView(client);
   }
 }

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <utility>
 
+#include "core/protocol/ledger/meetings.h"
 #include "core/protocol/ledger/settings.h"
 #include "core/protocol/timing/views.h"
 #include "core/protocol/timing/workers.h"
@@ -33,6 +34,10 @@ Client* ClientRoster::OnBeat(Sender from, pb::ClientBeat beat, Peer via) {
   if (client.beat.sequence() == 0 || !IsPresent(client)) client.met_at = ledger_.version();
   client.role = from.role;
   if (beat.worker().pass() != client.beat.worker().pass()) client.in_pass_since = host_.Now();
+  // One that has moved a seat is there, whatever was thought of it.
+  if (beat.worker().attendance().sequence() != client.beat.worker().attendance().sequence()) {
+    client.presence.reset();
+  }
   client.beat = std::move(beat);
   MarkHeard(client);
   client.seen_sending.reset();
@@ -49,6 +54,11 @@ void ClientRoster::Check(Peer from, const pb::ClientBeat& beat) const {
   }
   if (beat.has_worker() && (worker.name().empty() || worker.name().size() > kMaxNameBytes)) {
     throw InvalidArgument(fmt::format("a worker needs a name of 1 to {} bytes", kMaxNameBytes));
+  }
+  const auto& seats = worker.attendance().seats();
+  const auto is_long = [](const pb::Seat& seat) { return seat.barrier().size() > kMaxNameBytes; };
+  if (seats.size() > kMostSeats || std::ranges::any_of(seats, is_long)) {
+    throw InvalidArgument("a worker names too many barriers, or one with too long a name");
   }
   for (const float number : {worker.step_seconds(), worker.cycle_seconds(), beat.memory().share(),
                              beat.memory().granted_share()}) {
@@ -84,8 +94,8 @@ void ClientRoster::OnDisconnect(Peer peer) {
   client->hung_up = true;
   client->quit = client->quit || host_.Now() - client->heard < NoticeableSilence();
   Recount(*client);
-  if (IsMember(*client) || client->refused) return;
-  // One that was cut off may yet come to its barrier.
+  if (IsAwaited(*client) || client->refused) return;
+  // One that was cut off may still count as connected.
   if (client->beat.has_worker() && !client->quit) return;
   if (client->beat.sequence() == 0 || client->beat.worker().has_join_replacing()) return;
   Erase(*client);
@@ -124,7 +134,7 @@ void ClientRoster::DropSilent() {
   // Backwards, since Erase moves the last into the gap.
   for (size_t position = clients_.size(); position-- > 0;) {
     Client& client = *clients_[position];
-    if (Silence(client) >= timing::kClientForgottenAfter && !IsMember(client)) Erase(client);
+    if (Silence(client) >= timing::kClientForgottenAfter && !IsAwaited(client)) Erase(client);
   }
 }
 
@@ -139,9 +149,19 @@ void ClientRoster::Refuse(uint64_t source) {
   Recount(*client);
 }
 
-bool ClientRoster::IsMember(const Client& client) const {
+const pb::WorkerRecord* ClientRoster::RecordOf(const Client& client) const {
   const pb::WorkerRecord* record = ledger_.FindWorker(client.beat.worker().name());
-  return record != nullptr && record->session() == client.peer && HasPlace(*record);
+  return record != nullptr && record->session() == client.peer ? record : nullptr;
+}
+
+bool ClientRoster::IsMember(const Client& client) const {
+  const pb::WorkerRecord* record = RecordOf(client);
+  return record != nullptr && HasPlace(*record);
+}
+
+bool ClientRoster::IsAwaited(const Client& client) const {
+  const pb::WorkerRecord* record = RecordOf(client);
+  return record != nullptr && (HasPlace(*record) || IsSeated(*record));
 }
 
 bool ClientRoster::IsPresent(const Client& client) const {
@@ -245,6 +265,24 @@ std::optional<pb::Join> ClientRoster::JoinOf(const Client& client) const {
   return screen_.JoinOf(client.peer, client.beat);
 }
 
+std::optional<pb::Arrival> ClientRoster::ArrivalOf(const Client& client) const {
+  const pb::Attendance& asked = client.beat.worker().attendance();
+  if (asked.sequence() == 0 && !client.presence) return std::nullopt;
+  const pb::WorkerRecord* record = RecordOf(client);
+  if (record == nullptr) return std::nullopt;
+  const pb::Attendance& recorded = record->attendance();
+  const bool has_moved = asked.sequence() > recorded.sequence();
+  pb::Attendance::Presence presence = client.presence.value_or(recorded.presence());
+  if (has_moved && !client.presence) presence = pb::Attendance::PRESENT;
+  if (!has_moved && presence == recorded.presence()) return std::nullopt;
+  pb::Arrival arrival;
+  arrival.set_worker(record->name());
+  arrival.set_session(client.peer);
+  *arrival.mutable_attendance() = has_moved ? asked : recorded;
+  arrival.mutable_attendance()->set_presence(presence);
+  return arrival;
+}
+
 // A beat can wait in a paused standby's socket for any time. A client that is still there catches
 // up with its next view, so only one that has given up is kept from undoing what came after it.
 bool ClientRoster::MayBeLate(const Client& client) const {
@@ -289,7 +327,7 @@ void ClientRoster::TakeStock(Client& client) {
   const pb::LedgerState& state = ledger_.state();
   const auto needs_round = [&](const pb::Command& command) { return NeedsRound(client, command); };
   const bool other_business = !client.death.empty() || DepartureOf(client, worker.member()) ||
-                              JoinOf(client) ||
+                              JoinOf(client) || ArrivalOf(client) ||
                               std::ranges::any_of(client.beat.commands(), needs_round);
   // While its later steps still upload, a commit would not speed it up, and costs the links a
   // delta.

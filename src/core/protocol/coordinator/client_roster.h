@@ -76,6 +76,7 @@ struct Client {
   uint32_t fatal_retry = 0;  // Which retry of a batch that death ends, if any.
   bool asked_to_park = false;
   bool kept_out = false;
+  std::optional<pb::Attendance::Presence> presence;
 
   // Its place in the quorum's waves.
   struct Wave {
@@ -102,7 +103,7 @@ struct Client {
     int staging = 0;
     int held = 0;
     int needs_gate = 0;      // At the gate, and not waiting for a quorum anyway.
-    int other_business = 0;  // A join, a leave, a death or a command.
+    int other_business = 0;  // A join, a leave, a death, an arrival or a command.
 
     bool waits() const { return at_gate + awaiting_commit > 0; }
   } tally;
@@ -158,6 +159,8 @@ class ClientRoster {
   // Whether that session is still there, and has yet to see `version`.
   bool HasYetToSee(Peer peer, Version version) const;
   std::optional<pb::Join> JoinOf(const Client& client) const;
+  // Its seats and its presence, if the ledger has others.
+  std::optional<pb::Arrival> ArrivalOf(const Client& client) const;
   // Whether its beat may be from long ago, and its sender gone. Its commands then wait for another.
   bool MayBeLate(const Client& client) const;
   bool NeedsRound(const Client& client, const pb::Command& command) const;
@@ -166,7 +169,10 @@ class ClientRoster {
   Client& FindOrAdd(Peer peer);
   void MarkHeard(Client& client) const;
   Duration NoticeableSilence() const;
+  const pb::WorkerRecord* RecordOf(const Client& client) const;
   bool IsMember(const Client& client) const;
+  // Whether a round has yet to give it up.
+  bool IsAwaited(const Client& client) const;
   void Erase(Client& client);
   void Check(Peer from, const pb::ClientBeat& beat) const;
   void TakeStock(Client& client);

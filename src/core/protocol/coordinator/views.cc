@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/protocol/ledger/lineage.h"
+#include "core/protocol/ledger/meetings.h"
 #include "core/protocol/ledger/pass_parts.h"
 
 namespace paceline {
@@ -24,6 +25,7 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
   view.set_last_member(state.last_member());
   view.set_finished_passes(state.finished_passes());
   view.set_stops(state.stops());
+  view.set_stopped_member(state.stopped_member());
   view.set_rolled_back_at(state.rolled_back_at());
   view.set_tables_changed(state.pins().tables_changed());
   view.set_trained(ledger.trained());
@@ -72,10 +74,20 @@ bool ClocksConcern(const Client& client, const Ledger& ledger) {
   return near_gate || would_skip;
 }
 
+bool SeatsConcern(const Client& client, const Ledger& ledger) {
+  const pb::WorkerBeat& worker = client.beat.worker();
+  return std::ranges::any_of(worker.attendance().seats(), [&](const pb::Seat& known) {
+    if (!known.waits() || known.stage() == pb::Seat::OPEN) return false;
+    const pb::WorkerRecord* record = ledger.FindWorker(worker.name());
+    const pb::Seat* seat = record ? FindSeat(record->attendance(), known.barrier()) : nullptr;
+    return seat != nullptr && seat->turn() == known.turn() && seat->stage() != known.stage();
+  });
+}
+
 std::string NewsForAll(const Ledger& ledger) {
   const pb::LedgerState& state = ledger.state();
-  return fmt::format("{} {} {} {}", state.catalog_version(), ledger.pass_finished_at(),
-                     state.stops(), state.reshaped_at());
+  return fmt::format("{} {} {} {} {}", state.catalog_version(), ledger.pass_finished_at(),
+                     state.stops(), state.stopped_member(), state.reshaped_at());
 }
 
 }  // namespace paceline

@@ -7,6 +7,7 @@
 #include <limits>
 #include <set>
 
+#include "core/protocol/ledger/meetings.h"
 #include "core/protocol/ledger/pass_queue.h"
 #include "core/protocol/ledger/settings.h"
 #include "core/protocol/timing/replication.h"
@@ -40,9 +41,9 @@ WorkerWatch::Pushers::Pushers(const std::vector<Worker>& workers, Clock minimum)
     if (worker.clock <= minimum) continue;
     const Beat& beat = worker.beat();
     if (!beat.has_paused_at() || beat.paused_at() != minimum) one_did_not_pause_ = true;
-    for (const pb::Barrier& barrier : beat.barriers()) {
-      const auto lowest = lowest_numbers_.try_emplace(barrier.name(), barrier.number()).first;
-      lowest->second = std::min(lowest->second, barrier.number());
+    for (const pb::Seat& seat : beat.attendance().seats()) {
+      const auto lowest = lowest_numbers_.try_emplace(seat.barrier(), seat.number()).first;
+      lowest->second = std::min(lowest->second, seat.number());
     }
   }
 }
@@ -50,11 +51,11 @@ WorkerWatch::Pushers::Pushers(const std::vector<Worker>& workers, Clock minimum)
 // Ranks that all pause before one lockstep clock take that clock together. But one that is further
 // on at their barrier may be waiting there for the very worker that has pushed.
 bool WorkerWatch::Pushers::GoOnWithout(const Beat& paused) const {
-  const auto is_ahead = [this](const pb::Barrier& barrier) {
-    const auto lowest = lowest_numbers_.find(barrier.name());
-    return lowest != lowest_numbers_.end() && lowest->second < barrier.number();
+  const auto is_ahead = [this](const pb::Seat& seat) {
+    const auto lowest = lowest_numbers_.find(seat.barrier());
+    return lowest != lowest_numbers_.end() && lowest->second < seat.number();
   };
-  return one_did_not_pause_ || std::ranges::any_of(paused.barriers(), is_ahead);
+  return one_did_not_pause_ || std::ranges::any_of(paused.attendance().seats(), is_ahead);
 }
 
 WorkerWatch::WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients,
@@ -65,6 +66,7 @@ WorkerWatch::WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients
       replicas_(replicas),
       fleet_(host, ledger, clients),
       companies_(ledger, clients),
+      usher_(ledger, clients),
       complaints_(host, replicas, primaries),
       reviewed_(host.Now()) {}
 
@@ -106,9 +108,9 @@ void WorkerWatch::Review(bool servers_at_fault) {
   if (std::exchange(needs_recount_, false)) clients_.Recount();
   if (count > kWorkersNamed) named.push_back(fmt::format("and {} more", count - kWorkersNamed));
   waiting_for_ = fmt::format("{}", fmt::join(named, ", "));
-  companies_.Review();
+  usher_.Review();
   if (waiting_for_.empty()) waiting_for_ = DescribeHang(workers);
-  if (waiting_for_.empty()) waiting_for_ = companies_.waiting_for();
+  if (waiting_for_.empty()) waiting_for_ = DescribeMeetings(ledger_.state());
 }
 
 // Nobody waits for such a step here, so it is not given up. They may well wait for it elsewhere.
@@ -371,6 +373,7 @@ void WorkerWatch::FillView(const Client& client, pb::View& view) const {
   if (!client.beat.has_worker()) return;
   fleet_.FillView(*view.mutable_fleet());
   companies_.FillView(client, *view.mutable_fleet());
+  usher_.FillView(client, *view.mutable_fleet());
   view.mutable_fleet()->set_park(client.asked_to_park &&
                                  client.judged_as == client.beat.worker().member());
   if (!client.kept_out || clients_.WorkerOf(client) != nullptr) return;

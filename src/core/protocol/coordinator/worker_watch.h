@@ -10,6 +10,7 @@
 #include "core/protocol/coordinator/companies.h"
 #include "core/protocol/coordinator/complaints.h"
 #include "core/protocol/coordinator/fleet_gauge.h"
+#include "core/protocol/coordinator/usher.h"
 
 namespace paceline {
 
@@ -79,6 +80,7 @@ class WorkerWatch {
   const ReplicaRoster& replicas_;
   FleetGauge fleet_;
   Companies companies_;
+  Usher usher_;
   Complaints complaints_;
   Time reviewed_;
   bool servers_at_fault_ = false;

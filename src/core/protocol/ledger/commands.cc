@@ -117,6 +117,8 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
                                                   {command.session(), command.pin().base()},
                                                   command.pin().hold() != 0));
     case pb::Command::kStop:
+      if (state_.rules() >= kRulesWithStoppedMembers)
+        state_.set_stopped_member(state_.last_member());
       if (command.stop().seen() < state_.stops()) return;
       state_.set_stops(state_.stops() + 1);
       return note("stop", "stopped the workers' loops");

@@ -12,6 +12,7 @@
 #include "core/protocol/ledger/fault.h"
 #include "core/protocol/ledger/lineage.h"
 #include "core/protocol/ledger/loss_scaling.h"
+#include "core/protocol/ledger/meetings.h"
 #include "core/protocol/ledger/pass_queue.h"
 #include "core/protocol/ledger/pins.h"
 #include "core/protocol/ledger/settings.h"
@@ -142,10 +143,15 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
   EvictWhileFull(manifest, effect);
   for (const pb::Departure& departure : manifest.departures()) Depart(departure);
   ApplyJoins(manifest);
+  for (const pb::Arrival& arrival : manifest.arrivals()) {
+    pb::WorkerRecord& worker = *state_.mutable_workers(workers_by_name_.at(arrival.worker()));
+    if (worker.session() == arrival.session()) MoveSeats(state_, worker, arrival.attendance());
+  }
   if (manifest.has_auto_bound()) MoveBound(manifest.auto_bound());
   ApplyCommands(manifest, effect);
   MeasureClocks();
   AwaitOnlyInLockstep();
+  OpenSeats(state_, InLockstep());
   AdvanceHorizon(manifest.start());
   effect.sketches_counts =
       state_.rules() < kRulesWithExactCounts && (effect.altered || !effect.uploads.empty());
@@ -289,6 +295,7 @@ void Ledger::ApplyJoins(const pb::Manifest& manifest) {
       Note("rejoin", join.name() + " rejoined");
     }
     if (worker.session() != join.session()) ForgetScaler(state_, worker);
+    if (worker.session() != join.session()) worker.clear_attendance();
     worker.clear_rolled_back();
     worker.clear_pass_sequence();
     worker.set_previous_member(worker.member());

@@ -49,6 +49,8 @@ constexpr uint32_t kRulesWithHashedFiles = 8;
 constexpr uint32_t kRulesWithGapsInTerms = 9;
 // Conditions know of weightless steps, of a checkpoint's steps and of plain assignments.
 constexpr uint32_t kRulesWithAllWrites = 9;
+// A stop that counts as an earlier one still reaches the workers that have connected since.
+constexpr uint32_t kRulesWithStoppedMembers = 9;
 constexpr uint32_t kRules = 9;
 
 }  // namespace paceline

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "core/protocol/client/job_view.h"
+
+namespace paceline {
+
+// What the job's stops mean to one worker. The ledger counts them, and notes the last member that
+// the latest one has reached. Both numbers only grow.
+//
+// Ranks that decide together each ask for a stop, and a slow one's must not end the loops that the
+// others have begun since. So it only extends the stop that has ended its own loop, to any workers
+// that have connected meanwhile. Every other request is a new stop.
+class Stops {
+ public:
+  explicit Stops(const JobView& job) : job_(job) {}
+
+  void OnFirstJoin(MemberId member) { first_member_ = member; }
+  // The worker has asked for a step, whether or not it gets one.
+  void OnLoop() { has_looped_ = true; }
+
+  bool stopped() const { return Latest() > cleared_; }
+  void Clear() {
+    if (stopped()) has_looped_ = has_asked_ = false;
+    cleared_ = Latest();
+  }
+
+  pb::Command Request() {
+    const bool extends = stopped() && has_looped_ && !has_asked_;
+    has_asked_ = true;
+    pb::Command command;
+    command.mutable_stop()->set_seen(job_.ledger.stops() - (extends ? 1 : 0));
+    return command;
+  }
+
+ private:
+  uint64_t Latest() const {
+    const bool is_reached = first_member_ != 0 && first_member_ <= job_.ledger.stopped_member();
+    return is_reached ? job_.ledger.stops() : 0;
+  }
+
+  const JobView& job_;
+  MemberId first_member_ = 0;
+  uint64_t cleared_ = 0;
+  // Since it connected, or last cleared a stop.
+  bool has_looped_ = false;
+  bool has_asked_ = false;
+};
+
+}  // namespace paceline

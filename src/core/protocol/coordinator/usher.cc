@@ -1,0 +1,75 @@
+#include "core/protocol/coordinator/usher.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "core/protocol/ledger/meetings.h"
+
+namespace paceline {
+namespace {
+
+// A rollback ends every membership, and says nothing of a worker's health.
+bool IsDead(const pb::WorkerRecord& record) {
+  return record.state() == pb::WorkerRecord::DEAD && !record.rolled_back();
+}
+
+}  // namespace
+
+void Usher::Review() {
+  std::vector<std::pair<const pb::WorkerRecord*, Client*>> seated;
+  absl::flat_hash_map<Peer, Death> deaths;
+  for (const pb::WorkerRecord& record : ledger_.state().workers()) {
+    if (record.attendance().seats().empty()) continue;
+    // The silence of one that has yet to find this coordinator counts from now.
+    Client* client = IsSeated(record) ? &clients_.Of(record) : clients_.Find(record.session());
+    if (client == nullptr) continue;
+    seated.emplace_back(&record, client);
+    if (IsDead(record) && client->beat.sequence() > 0) deaths[client->peer] = FollowDeath(*client);
+  }
+  deaths_ = std::move(deaths);
+  for (const auto& [record, client] : seated) {
+    const pb::Attendance::Presence verdict = Judge(*record, *client);
+    if (std::exchange(client->presence, verdict) != verdict) clients_.Recount(*client);
+  }
+}
+
+Usher::Death Usher::FollowDeath(const Client& client) const {
+  const pb::WorkerBeat& beat = client.beat.worker();
+  const Client::Task task{beat.totals().steps(), beat.activity()};
+  const auto known = deaths_.find(client.peer);
+  Death death = known == deaths_.end() ? Death{clients_.hearing().listened(), task} : known->second;
+  death.went_on = death.went_on || beat.went_on() || task != death.task;
+  return death;
+}
+
+pb::Attendance::Presence Usher::Judge(const pb::WorkerRecord& record, const Client& client) const {
+  // A worker that was declared dead may only be slow, and a reset connection may be made again.
+  const Duration patience = FromSeconds(ledger_.state().settings().idle_timeout());
+  const auto death = deaths_.find(client.peer);
+  const bool hangs = death != deaths_.end() && !death->second.went_on &&
+                     std::ranges::none_of(record.attendance().seats(), IsStaying) &&
+                     clients_.hearing().listened() - death->second.at > patience;
+  if (hangs || (HasGone(record) && clients_.Silence(client) >= patience)) {
+    return pb::Attendance::GONE;
+  }
+  const bool cannot_answer = client.kept_out && record.state() != pb::WorkerRecord::LIVE &&
+                             HasSeatThatIs(pb::Seat::CALLED, record.attendance());
+  return cannot_answer ? pb::Attendance::KEPT_OUT : pb::Attendance::PRESENT;
+}
+
+void Usher::FillView(const Client& client, pb::View::Fleet& fleet) const {
+  const pb::WorkerBeat& beat = client.beat.worker();
+  if (beat.attendance().seats().empty()) return;
+  const auto death = deaths_.find(client.peer);
+  fleet.set_went_on(death != deaths_.end() && death->second.went_on);
+  const pb::WorkerRecord* record = ledger_.FindWorker(beat.name());
+  if (record == nullptr) {
+    return fleet.set_forgotten(std::ranges::any_of(beat.attendance().seats(), IsWaiting));
+  }
+  if (record->session() != client.peer) return;
+  fleet.set_standoff(DescribeStandoff(ledger_.state(), *record));
+  if (!fleet.standoff().empty()) fleet.set_standoff_at(record->attendance().sequence());
+}
+
+}  // namespace paceline

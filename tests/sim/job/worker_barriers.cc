@@ -1,0 +1,71 @@
+// The part of a simulated worker that meets the others.
+#include "sim/job/worker.h"
+
+namespace paceline::sim {
+namespace {
+
+constexpr std::array kBarriers = {"trained", "validated"};
+constexpr Duration kLongestBetweenBarriers = 600ms;
+
+}  // namespace
+
+pb::Seat Worker::SeatAt(uint64_t number, bool waits, const std::string& barrier) {
+  pb::Seat seat;
+  seat.set_barrier(barrier);
+  seat.set_number(number);
+  seat.set_waits(waits);
+  seat.set_takes_clock(waits);
+  return seat;
+}
+
+// It names both barriers with 0, and then comes to each in turn. A late worker skips those that the
+// fleet has passed, as a restarted script skips epochs.
+bool Worker::MeetIfDue() {
+  if (!job_.plan.has_barriers) return false;
+  if (seat_ && !TryPass()) return false;
+  if (meetings_ >= kBarriers.size()) {
+    if (world().now() < next_meeting_) return false;
+    meetings_ = std::max(meetings_, job_.history.barriers().highest_passed() * kBarriers.size());
+  }
+  const uint64_t number = meetings_ / kBarriers.size();
+  const bool only_asks = number > 0 && random().OneIn(4);
+  if (number > 0 && !only_asks) membership().Pause();
+  ComeTo(SeatAt(number, /*waits=*/true, kBarriers.at(meetings_++ % kBarriers.size())));
+  if (only_asks) {
+    membership().EndWaitAt(seat_->barrier());
+    phase_ = Phase::kAtGate;
+  }
+  return !only_asks;
+}
+
+void Worker::LeaveBarriers() {
+  job_.history.barriers().OnLeave(peer());
+  if (seat_) membership().EndWaitAt(std::exchange(seat_, std::nullopt)->barrier());
+  membership().LeaveBarrier();
+  meetings_ = kBarriers.size();
+  next_meeting_ = Duration::max();
+  if (phase_ == Phase::kAtBarrier) {
+    membership().Resume();
+    phase_ = Phase::kAtGate;
+  }
+}
+
+void Worker::ComeTo(const pb::Seat& seat) {
+  membership().StopWaiting();
+  job_.history.barriers().OnReach(peer(), seat.barrier(), seat.number(),
+                                  tickets_.empty() ? nullptr : tickets_.back());
+  membership().Reach(seat_.emplace(seat));
+  phase_ = Phase::kAtBarrier;
+}
+
+bool Worker::TryPass() {
+  if (!membership().TryPass(seat_->barrier())) return false;
+  world().Trace(name(), "passes barrier {} of {}", seat_->number(), seat_->barrier());
+  job_.history.barriers().OnPass(peer(), seat_->barrier());
+  membership().EndWaitAt(std::exchange(seat_, std::nullopt)->barrier());
+  if (job_.plan.has_barriers)
+    next_meeting_ = world().now() + random().Between(0s, kLongestBetweenBarriers);
+  return true;
+}
+
+}  // namespace paceline::sim
