@@ -33,8 +33,7 @@ Of an edit of 1 MiB or more, only the holder of a claim uploads. The claim is ta
 
 ## Repeatable edits
 
-Assigning the changed tensors loses the steps that others save meanwhile. Adding the difference keeps them, but two ranks that clamp together subtract twice, and a clamped value is off by a rounding.
-So it first assigns, on the condition that no step has come, and otherwise adds. If another edit has come, it reads again and sets only the elements that its block changed. When that leaves nothing to write, as for all but the first of many ranks, it stops.
+They have [an entry of their own](repeatable-edits.md).
 
 ## The state of epochs
 
