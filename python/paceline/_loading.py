@@ -53,7 +53,9 @@ class _Attempt:
         return wanted.value
 
     def _take_piece(self, dim: int) -> Arrays | None:
-        if (given := next(self.pieces, None)) is None:
+        try:
+            given = next(self.pieces)
+        except StopIteration:
             return None
         self.piece = Arrays.of_update(self.name, dim, given)
         if (keys := self.piece.keys) is not None and keys.size:

@@ -14,7 +14,7 @@ Cause: a table's name seeds its untrained rows. python/paceline/torch/tables/row
   Rows.load compares only the initializers.
 """
 
-# Open: wrong answer.
+# Variants: --edit --wrap
 import sys
 
 import torch

@@ -10,7 +10,6 @@ Promise: A79 (docs/pytorch-models.md, Changing the model: in a grown vocabulary 
 Cause: python/paceline/torch/model/fit.py:compare sets `grown` only for a sparse table.
 """
 
-# Open: broken promise.
 import torch
 from torch import nn
 

@@ -12,7 +12,6 @@ Cause: python/paceline/torch/tables/rows.py:Rows.load_whole means to leave out t
   job (convert.py:_take_over_meta), so every row looks trained.
 """
 
-# Open: wrong answer.
 import torch
 from torch import nn
 

@@ -12,7 +12,7 @@ Cause: python/paceline/torch/tables/table.py:Table._starting_row adds a row of z
   __getitem__ too, and Rows.starting_pieces lets values= come after those.
 """
 
-# Open: wrong answer.
+# Variants: --write
 import sys
 
 import torch

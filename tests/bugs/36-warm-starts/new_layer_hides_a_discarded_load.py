@@ -11,7 +11,6 @@ Cause: python/paceline/torch/state/start.py:Start._grow takes the script's diges
   job's whenever a table is new, though the load also covers old tables.
 """
 
-# Open: lost data.
 import torch
 from torch import nn
 

@@ -13,7 +13,6 @@ Cause: python/paceline/_loading.py, _Attempt._take_piece takes `next(self.pieces
   iterator's end.
 """
 
-# Open: lost data.
 import numpy as np
 
 import paceline

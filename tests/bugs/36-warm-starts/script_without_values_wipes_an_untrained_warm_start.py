@@ -13,7 +13,7 @@ Cause: python/paceline/torch/state/start.py:Start._withdraw guards only a load t
   convert. It looks neither at the stored checksums of values=, nor at the start's name.
 """
 
-# Open: lost data.
+# Variants: --load
 import sys
 
 import torch

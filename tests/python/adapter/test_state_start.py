@@ -63,7 +63,9 @@ LAUNCHES = {
     "nor after an edit": (cold(1, rank=0), "edit", cold(2, rank=0), 1),
     "a rank does not wait for a rank 0 that has left": (cold(1, rank=0), None, cold(2, rank=1), 1),
     "a named relaunch replaces them": (cold(1, rank=0), None, cold(2, rank=0, start="a"), 2),
-    "also under its own name": (cold(1, start="a"), None, cold(2, rank=0, start="a"), 2),
+    "a name stands for its weights": (cold(1, start="a"), None, cold(2, rank=0, start="a"), 1),
+    "also for loaded ones": (warm(1, start="a"), None, cold(2, rank=0, start="a"), 1),
+    "until others are loaded": (warm(1, start="a"), None, warm(2, rank=0, start="a"), 2),
     "a named restart goes on": (warm(1, start="a"), "step", warm(2, rank=0, start="a"), 1),
     "a name that comes second": (cold(1), None, cold(2, start="a"), OTHER_NAME),
     "a name that comes after a step": (cold(1), "step", cold(2, rank=0, start="a"), OTHER_NAME),
@@ -346,12 +348,26 @@ def test_a_worker_that_is_late_with_a_grown_vocabulary_adds_no_rows(job, monkeyp
     assert in_job(job)[:4] == [1, 0, 2, 1]
 
 
-def test_a_grown_model_takes_its_new_rows_from_a_load_and_may_restart(job):
+def test_a_grown_model_brings_its_new_rows_and_may_restart_but_loses_no_load(job):
     with launch(job, Tally(rows=2)) as made:
         train(*made, [[0]])
+    with pytest.raises(ValueError, match=LOST), launch(job, loaded(5), strict=False, rank=0):
+        pass
     for rank in (0, 0, 1):
-        with launch(job, loaded(5), strict=False, rank=rank) as (model, _):
+        with launch(job, Tally(5), strict=False, rank=rank) as (model, _):
             assert rows_of(model)[:3] == [1, 0, 5]
+
+
+@pytest.mark.parametrize("make", [Tally, loaded])
+def test_a_load_into_a_new_layer_alone_is_taken_and_may_restart(job, make):
+    with launch(job, make(1)) as made:
+        train(*made, [[0]])
+    for rank in (0, 0, 1):
+        model = make(1)
+        model.head = nn.Linear(1, 1, bias=False)
+        pt.convert(model).head.load_state_dict({"weight": torch.tensor([[7.0]])})
+        with launch(job, model, strict=False, rank=rank):
+            assert in_job(job, "head.weight") == [7]
 
 
 def test_a_second_optimizer_may_follow_a_load_in_an_edit_but_not_one_that_is_lost(worker):

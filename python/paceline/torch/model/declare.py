@@ -79,6 +79,10 @@ class Declarer:
         if rows is not None:  # The servers draw the others.
             yield from rows.starting_pieces(name, first)
 
+    def has_values(self, name: str) -> bool:
+        rows = self._rows_of(name)
+        return rows is not None and bool(rows.has_values or rows.given or rows.checksums.get(name))
+
     def checksum_of_values(self, name: str) -> int | None:
         rows = self._rows_of(name)
         return None if rows is None else rows.checksum_of_values(name)

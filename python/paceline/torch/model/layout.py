@@ -25,6 +25,7 @@ from paceline.torch.tables.convert import Conversion, require_no_hooks
 from paceline.torch.tables.devices import to_host, typed_like
 from paceline.torch.tables.intercept import plain
 from paceline.torch.tables.listed import Piece
+from paceline.torch.tables.seeding import keep_initial_rows
 from paceline.torch.tables.table import Table
 from paceline.torch.tables.warm_start import digest_of_loads
 
@@ -63,6 +64,8 @@ class Layout:
             require_exact(name, value)
         for name, converted in self.inventory.converted.items():
             _require_own_memory(name, converted.weight)
+        new = self.inventory.converted.keys() & self.absent
+        keep_initial_rows({name: self.tables[name] for name in sorted(new)})
         for name, entry in self.inventory.entries.items():
             require_readable(name, encode(entry.get()))
         self.skipped = self._misfit.report("the job")
@@ -103,9 +106,25 @@ class Layout:
         return digest_of_loads(self.model)
 
     @property
+    def loaded_over_job(self) -> str:
+        """The same, without the parts that the job lacks."""
+        inventory = self.inventory
+        buffers = {name: slot.get() for name, slot in inventory.buffers.items()}
+        weights = self.parameters | self.tables | buffers
+        new = [weights[name] for name in self.absent]
+        new += [inventory.entries[name].get() for name in self._new_entries()]
+        return digest_of_loads(self.model, but=new)
+
+    @property
     def is_in_job(self) -> bool:
         """Whether all that this model needs is declared and described."""
         return not self.absent and self._stored.model is not None and not self._grows()
+
+    def lacks_values(self) -> bool:
+        """Whether a table began from values= and has nothing in their place in this model."""
+        theirs = self._stored.model.values if self._stored.model else {}
+        given = (name for name in self.tables if theirs.get(name))
+        return not all(map(self._declarer.has_values, given))
 
     def lost_values(self) -> list[str]:
         """The tables that began from other rows than this model's values=. It reads those."""

@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch import nn
+from torch import Tensor, nn
 
 import paceline
 from paceline._errors import InvalidArgument
@@ -14,6 +14,7 @@ from paceline.torch.model.fit import Skipped, compare, leave_out
 from paceline.torch.model.inventory import Converted, take_inventory
 from paceline.torch.model.stored import Stored
 from paceline.torch.model.weights import Weights
+from paceline.torch.tables.convert import Embedding
 from paceline.torch.tables.listed import Listed, slices
 from paceline.torch.tables.rows import MAX_WHOLE, Rows
 from paceline.torch.tables.table import Table
@@ -44,11 +45,16 @@ def load(
             raise InvalidArgument("this model is connected to a job: load into a fresh one")
         skipped = [it for it in (*misfit.missing, *misfit.mismatched) if it not in misfit.grown]
         embeddings = dict(inventory.converted)
+        grown_dense = _grown_dense(model, inventory.parameters, stored)
         leave_out(inventory, skipped, stored)
         for name, converted in inventory.converted.items():
             _require_room(export, name, rows=converted.weight.shape[0])
         (weights := Weights(inventory)).load(export)
         note_load(model, "export", *weights.dense.tensors())
+        for name, old_rows in grown_dense.items():
+            old_rows.copy_(torch.tensor(export.read({name: None})[name]).view_as(old_rows))
+            note_load(model, name, old_rows)
+            misfit.grown[name] = len(old_rows)
         for name, converted in embeddings.items():
             rows = 0 if name in skipped else misfit.grown.get(name, converted.weight.shape[0])
             _load_embedding(export, name, converted, rows)
@@ -59,6 +65,19 @@ def load(
             note_load(model, str(weight.rows), weight)
     make_traceable(model)
     return misfit.report(str(path))
+
+
+def _grown_dense(
+    model: nn.Module, parameters: Mapping[str, Tensor], stored: Stored
+) -> dict[str, Tensor]:
+    """The first rows of each embedding that the export has as a shorter dense table."""
+    embeddings = {id(it.weight) for it in model.modules() if isinstance(it, Embedding)}
+    found = {}
+    for name, weight in parameters.items():
+        shape = stored.shape(name) if id(weight) in embeddings and name in stored.tables else None
+        if shape and shape[1:] == weight.shape[1:] and shape[0] and shape[0] < len(weight):
+            found[name] = weight.detach()[: shape[0]]
+    return found
 
 
 def _require_room(export: paceline.Model, table: str, rows: int) -> None:

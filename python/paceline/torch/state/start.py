@@ -119,10 +119,9 @@ class Start:
         return True
 
     def _grow(self, found: Origin) -> None:
-        """New tables and rows take the model's values, so a load is then taken as far as it can."""
+        """New tables take the model's values, so a load into those alone is not lost."""
         layout = self._layout
-        has_new_weights = layout.absent or layout.skipped.mismatched_keys
-        if self.own.loaded and has_new_weights and not layout.is_in_job:
+        if self.own.loaded and layout.loaded_over_job in ("", found.loaded):
             found = found._replace(loaded=self.own.loaded)
         self._refuse_other(found)
         self._declare()
@@ -170,9 +169,11 @@ class Start:
         return is_due and not conflict
 
     def _is_replaceable(self, found: Origin) -> bool:
-        """Whether the job holds neither a step nor an edit, and has no other name."""
+        """Whether the job holds no step or edit, and no weights that this script leaves to it."""
         records = self._records
         if not found.session or found.name not in ("", self.own.name) or records.get(LAST_EDIT):
+            return False
+        if (found.name and not self.own.loaded) or self._layout.lacks_values():
             return False
         return not records.has_step()
 

@@ -1,5 +1,6 @@
 """Moves a model's own embeddings to the servers."""
 
+import uuid
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
@@ -147,6 +148,8 @@ def _starts_without_rows(weight: Tensor) -> bool:
 def _take_over_meta(module: Embedding, init: Initializer | None, pieces: Pieces | None) -> None:
     count, dim = module.weight.shape
     rows = Rows({"weight": dim}, init, count, None if pieces is None else Given(pieces))
+    rows.draw = uuid.uuid4().int
     weight = Table.take_over(module.weight, rows, torch.device("cpu"))
     if module.padding_idx is not None:
         weight[module.padding_idx] = 0
+        rows.set_ids = frozenset()  # As in from_pretrained(), given values replace that row.

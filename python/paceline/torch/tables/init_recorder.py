@@ -1,6 +1,7 @@
 """The initializer by which the servers draw rows: from a call of nn.init, or a state_dict()."""
 
 import json
+import uuid
 from typing import Any, NoReturn
 
 import torch
@@ -46,7 +47,8 @@ class InitRecorder:
 
     def _record(self, init: Normal | Uniform | Constant) -> None:
         self._rows.init, self._rows.held, self._rows.inits = init, {}, {}
-        self._rows.checksums = {}
+        self._rows.checksums, self._rows.set_ids = {}, frozenset()
+        self._rows.draw = uuid.uuid4().int
 
 
 def encode_init(init: Initializer) -> Tensor:

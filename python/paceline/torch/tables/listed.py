@@ -52,6 +52,10 @@ class Listed(NamedTuple):
             rows[found] = values[places[found]]
         return rows
 
+    def row(self, key: int) -> Tensor:
+        """A view of one that is listed."""
+        return self.values[int(torch.searchsorted(self.ids, key))]
+
     def changes_since(self, before: "Listed", table: str, init: Initializer) -> "Listed":
         """What makes a table with those rows into one with these."""
         ids = torch.from_numpy(np.union1d(before.ids.numpy(), self.ids.numpy()))

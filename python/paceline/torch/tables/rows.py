@@ -12,7 +12,7 @@ from torch import Tensor
 
 import paceline
 from paceline._errors import Error, InvalidArgument
-from paceline._options import Initializer
+from paceline._options import Constant, Initializer
 from paceline._packed import Keys, Packed
 from paceline.torch.tables.devices import (
     Floats,
@@ -101,7 +101,9 @@ class Rows:
     dims: dict[str, int]
     init: Initializer | None  # None if nobody has said how the servers should draw rows.
     count: int | None = None  # Of a converted embedding, whose ids are below it.
-    given: Given | None = None  # They come before `held`, in a job that they start.
+    given: Given | None = None  # They replace `held`, in a job that they start.
+    set_ids: frozenset[int] = frozenset()  # But not these, which the script has set since.
+    draw: int = 0  # Until a job has named the table: the same in its copies, and in no other.
     checksums: dict[str, int] = field(default_factory=dict)  # Of a collection's values=.
     was_whole: bool = False  # The model has brought a row for every id.
     inits: dict[str, Initializer] = field(default_factory=dict)  # The job's, which come first.
@@ -155,6 +157,15 @@ class Rows:
         return self.count is not None and fits and self.has_values
 
     @property
+    def is_random(self) -> bool:
+        """Of a converted embedding: whether its name matters to its initial rows."""
+        return not isinstance(self.inits.get(self.only, self.init), Constant | None)
+
+    @property
+    def holds_all(self) -> bool:
+        return any(len(it.ids) == self.count for it in self.held.values())
+
+    @property
     def is_remote(self) -> bool:
         return self.source is not None and self.whole is None and not self.held
 
@@ -187,7 +198,7 @@ class Rows:
     def forget(self) -> None:
         """The rows are the job's again."""
         copy = None if self.whole is None else Copy.of(self.whole.values)
-        self.whole, self.held, self.held_as_read = None, {}, {}
+        self.whole, self.held, self.held_as_read, self.draw = None, {}, {}, 0
         self.old_copies.let_go()
         if copy is not None:  # Only now can nobody but the script have kept it.
             self.old_copies.add(copy)
@@ -257,10 +268,14 @@ class Rows:
 
     def starting_pieces(self, table: str, first: int | None = None) -> Iterator[Piece]:
         """What starts a new job, from id `first` on. Of an id that comes twice, the last counts."""
-        ids, values = self.contents()[table]
+        listed = self.contents()[table]
+        if self.is_loaded and self.holds_all:  # Rows that are as drawn stay unborn, for min_count.
+            none = Listed.empty(self.dims[table])
+            listed = listed.changes_since(none, table, self.initializer(table))
+        ids, values = listed
         kept = slice(None) if first is None else ids >= first
         yield from Listed(ids[kept], values[kept]).pieces()
-        for ids, values in self.given.take(table, first or 0, self.shape[0]) if self.given else ():
+        for ids, values in self._take_given(table, first or 0):
             yield ids.numpy(), values.numpy()
 
     def checksum_of_values(self, table: str) -> int | None:
@@ -288,12 +303,20 @@ class Rows:
             self.held[table] = Listed.joined([(keys, torch.from_numpy(to_host([values])[0]))])
             self.whole = None
 
+    def set_row(self, key: int, values: Tensor) -> Tensor:
+        """Before any job. Gives a view of the row."""
+        listed = self.contents()[self.only]
+        row = listed.ids.new_tensor([key]), values.detach().float()[None]
+        self.held[self.only] = Listed.joined([listed, row])
+        self.set_ids |= {key}
+        return self.held[self.only].row(key)
+
     def hold_given(self, first: int = 0) -> None:
         """Only those from id `first` on count."""
         if self.given and self.source is None:
             parts: list[tuple[Tensor, Tensor]] = [self.contents()[self.only]]
             if first < self.shape[0]:
-                parts += self.given.take(self.only, first, self.shape[0])
+                parts += self._take_given(self.only, first)
             self.held[self.only], self.given = Listed.joined(parts), None
 
     def take_init(self, table: str, init: Initializer) -> None:
@@ -312,17 +335,23 @@ class Rows:
             return
         if self.source is None:  # The name seeds the initial rows.
             self.rename(other.only)
+        elif other.is_random and other.only != self.only and not other.holds_all:
+            raise InvalidArgument(
+                f"'{self}' cannot become a copy of '{other}', since a table's name seeds its "
+                "untrained rows. Start both from a constant"
+            )
         self.take_init(self.only, other.initializer(other.only))
         other.hold_given()
         self.hold(self.only, *other.contents()[other.only])
         self.is_loaded, self.given = True, None
+        self.draw = 0 if other.source else other.draw
 
     def load_whole(self, values: Tensor) -> None:
-        """Before any job. Rows that are still as they were drawn stay unborn, for min_count."""
+        """Before any job, so the name that seeds the initial rows is not known yet."""
         self.init = self.inits.get(self.only, self.init) or paceline.Constant()
-        every = Listed(torch.arange(len(values)), torch.from_numpy(to_host([values])[0]))
-        trained = every.changes_since(Listed.empty(values.shape[1]), self.only, self.init)
-        self.held, self.is_loaded, self.given = {self.only: trained}, True, None
+        every = Listed(torch.arange(len(values)), torch.tensor(to_host([values])[0], device="cpu"))
+        self.held, self.is_loaded, self.given = {self.only: every}, True, None
+        self.draw = 0
 
     def changes(self) -> dict[str, Listed]:
         """The rows that differ from the version that they were read at."""
@@ -333,6 +362,11 @@ class Rows:
             for table, before in self.held_as_read.items()
         }
         return {table: changed for table, changed in found.items() if len(changed.ids)}
+
+    def _take_given(self, table: str, first: int) -> Iterator[tuple[Tensor, Tensor]]:
+        for ids, values in self.given.take(table, first, self.shape[0]) if self.given else ():
+            kept = ~torch.isin(ids, ids.new_tensor(list(self.set_ids))) if self.set_ids else ...
+            yield ids[kept], values[kept]
 
     def _reading(self) -> AbstractContextManager[Any]:
         return nullcontext() if self.source is None else self.source.reading()

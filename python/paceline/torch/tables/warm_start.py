@@ -5,7 +5,7 @@ A table's values= is no such load. A restart gives it again, so see Layout.lost_
 
 import json
 import zlib
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import torch
@@ -34,10 +34,15 @@ def note_load(module: nn.Module, key: str, *values: Tensor) -> None:
     vars(module).setdefault(_LOADS, {})[key] = checksum
 
 
-def digest_of_loads(model: nn.Module) -> str:
+def digest_of_loads(model: nn.Module, but: Collection[object] = ()) -> str:
     """Empty if nothing is known to have been loaded. It leaves out what was drawn at random."""
-    loads = [vars(module).get(_LOADS, {}).items() for module in model.modules()]
-    checksums = sorted(item for own in loads for item in own)
+    left_out = set(map(id, but))
+    checksums = sorted(
+        (key, checksum)
+        for module in model.modules()
+        for key, checksum in vars(module).get(_LOADS, {}).items()
+        if id((module._parameters | module._buffers).get(key, module)) not in left_out
+    )
     return f"{zlib.crc32(json.dumps(checksums).encode()):08x}" if checksums else ""
 
 
