@@ -4,8 +4,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
-from paceline._files.data_file import DataFile, Unusable, describe
-from paceline._files.pieces import Changed, Opened, Pieces, Stretch
+from paceline._files.data_file import Changed, DataFile, Unusable, describe
+from paceline._files.pieces import Opened, Pieces, Stretch
 from paceline._files.source import Part, Source
 from paceline._step import Step
 
@@ -126,9 +126,11 @@ class Cutter:
     def _open(self, part: Part) -> Opened | str:
         if part.refusal or not part.path:
             return part.refusal or _UNSEEN
-        if part not in self._opened:
+        while part not in self._opened:
             try:
                 self._opened[part] = Opened(part, self._source.open(part))
+            except Changed:
+                continue
             except (Unusable, OSError) as error:
                 self._opened[part] = describe(error)
         return self._opened[part]

@@ -23,6 +23,10 @@ class Unusable(Exception):
     """Why a file cannot be trained, as words that follow its name."""
 
 
+class Changed(Exception):
+    """The file has been touched, moved or replaced, so a piece of it may be other examples."""
+
+
 @dataclass(frozen=True)
 class Summary:
     """What a read of a whole file has found."""

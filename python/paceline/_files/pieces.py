@@ -12,12 +12,8 @@ from weakref import WeakKeyDictionary
 import numpy as np
 from numpy.typing import NDArray
 
-from paceline._files.data_file import DataFile
+from paceline._files.data_file import Changed, DataFile
 from paceline._files.source import Part
-
-
-class Changed(Exception):
-    """The file has been touched, moved or replaced, so a piece of it may be other examples."""
 
 
 @dataclass(frozen=True, eq=False)

@@ -16,6 +16,7 @@ from typing import Any
 
 from paceline._files.data_file import (
     HASH_BYTES,
+    Changed,
     DataFile,
     Pulse,
     Summary,
@@ -108,8 +109,8 @@ class Reader:
             file = FormerPackedText(path, header)
         else:
             raise Unusable("was half trained before the upgrade, and has been packed anew since")
-        if file.stamp != stamp:
-            raise Unusable(_CHANGED)
+        if file.stamp != stamp or not file.is_unchanged():
+            raise Changed
         return file
 
     def _hash_again(self, path: Path, details: Message) -> bytes:

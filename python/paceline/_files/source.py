@@ -80,7 +80,10 @@ class Source(ABC):
 
     @abstractmethod
     def open(self, part: Part) -> DataFile:
-        """Raises Unusable or OSError unless it finds the very examples that the part stands for."""
+        """Raises Unusable or OSError unless it finds the very examples that the part stands for.
+
+        Raises Changed if the file changed meanwhile, so that only another try can tell.
+        """
 
     def distrust(self, part: Part) -> None:
         """The part has been set aside. Offering the same file again would only fail again."""
