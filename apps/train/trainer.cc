@@ -204,6 +204,8 @@ void Trainer::CountSettledSteps() {
   for (; !pending_.empty(); pending_.pop_front()) {
     const Ticket::Status fate = pending_.front().ticket.state();
     if (fate == Ticket::Status::kPending) return;
+    if (fate == Ticket::Status::kUnknown)
+      pending_.front().ticket.wait();  // It throws, and says why.
     const bool saved = fate == Ticket::Status::kSaved;
     ++(saved ? counters_.steps : counters_.dropped_steps);
     if (saved) counters_.examples += pending_.front().examples;

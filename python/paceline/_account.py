@@ -95,10 +95,12 @@ class Account:
             if left is not None and left.ticket is None:
                 self._take_back(left)
         while (step := self.oldest_step()) and (fate := step._ticket._fate()) != "pending":
-            if fate == "saved":
-                self._strike_off(step)
-            else:
+            if fate == "dropped":
                 self._take_back(step)
+            else:
+                self._strike_off(step)
+            if fate == "unknown":  # Only the script can choose between twice and never.
+                step._ticket.wait()  # It raises, and says why.
 
     def write_off(self) -> None:
         """The source has gone back, and gives the waiting batches again itself."""

@@ -117,6 +117,8 @@ class BatchLoop(Loop[Any]):
             source = rewinder.rewind(self._batches)
         except RolledBack:
             self.close()
+            for entry in self._account.waiting():  # The error tells of these too.
+                entry.acknowledge_drop()
             if rewinder.is_lost:
                 self._accounts.close(self._account)
             raise

@@ -14,8 +14,8 @@ from paceline._read import Read, mode_and_bound
 from paceline._table import Catalog, Queries, Request, Table, Updates
 
 ByTable = float | Mapping[Any, float]
-TicketState = Literal["pending", "saved", "dropped"]
-_STATES: tuple[TicketState, ...] = ("pending", "saved", "dropped")
+TicketState = Literal["pending", "saved", "dropped", "unknown"]
+_STATES: tuple[TicketState, ...] = ("pending", "saved", "dropped", "unknown")
 _RANGE_BYTES = 2 * ctypes.sizeof(ctypes.c_uint64)
 
 

@@ -176,6 +176,8 @@ void Worker::pause(Timeout timeout) {
   });
   absl::Cleanup undo = [&] { resume(); };
   worker.AwaitPushes(deadline);
+  worker.driver.Await("for a call that timed out to take effect", deadline,
+                      [](const Session& session) { return !session.HasStrayWrite(); });
   std::move(undo).Cancel();
 }
 
@@ -225,8 +227,8 @@ uint32_t Worker::min_workers() const {
 }
 
 Position Worker::position() const {
-  return state_->driver.With([](const Session& session) {
-    return Position{session.view().rolled_back_at(), session.view().worker().trained_below()};
+  return state_->driver.With([](Session& session) {
+    return Position{session.view().rolled_back_at(), session.membership().TrainedBelow()};
   });
 }
 

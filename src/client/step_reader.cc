@@ -68,10 +68,10 @@ Read::State StepReader::ServeAfresh(std::span<const TableKeys> tables, const Ope
 Read::State StepReader::ReadThroughCache(std::span<const TableKeys> tables, const OpenStep& step,
                                          Deadline deadline) {
   FollowTables();
-  const RowCache::Reader reader = driver_.With([&](const Session& session) {
-    const pb::LedgerView& view = session.view();
-    return RowCache::Reader{step.member, step.clock, step.bound, view.worker().next_clock(),
-                            view.live_workers()};
+  const RowCache::Reader reader = driver_.With([&](Session& session) {
+    return RowCache::Reader{step.member, step.clock, step.bound,
+                            session.membership().SavedBelow(step.member),
+                            session.view().live_workers()};
   });
 
   Read::State read{.clock = step.clock, .bound = step.bound};

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 
 #include "client/catalog.h"
 #include "core/base/hash.h"
@@ -76,7 +75,9 @@ void WithdrawPieces(Driver& driver, Deadline deadline) {
   driver.Run("to withdraw an assignment", std::move(command), deadline);
 }
 
-uint64_t FingerprintOfCall(const pb::Command& command, std::span<const TableRows> tables) {
+uint64_t FingerprintOfCall(pb::Command command, std::span<const TableRows> tables) {
+  // The worker may have rejoined since its first attempt.
+  if (command.has_condition()) command.mutable_condition()->clear_member();
   const auto text = [](auto items) {
     return std::string_view(reinterpret_cast<const char*>(items.data()), items.size_bytes());
   };
@@ -84,42 +85,76 @@ uint64_t FingerprintOfCall(const pb::Command& command, std::span<const TableRows
   for (const TableRows& rows : tables) {
     hash = HashOf(text(rows.values), HashOf(text(rows.keys), HashOf(rows.spec->name(), hash)));
   }
-  return hash;
+  return hash | 1;
+}
+
+// Those in which a rollback or a drop has undone the attempt that a repeat took up.
+std::vector<TableRows> UndoneTables(Driver& driver, std::span<const TableRows> tables,
+                                    const pb::Outcome& attempt) {
+  if (attempt.conflict() != pb::Condition::NONE) return {};
+  std::vector undone(tables.begin(), tables.end());
+  driver.With([&](const Session& session) {
+    std::erase_if(undone, [&](const TableRows& rows) {
+      return BytesOf(rows) == 0 || session.Holds(TableIdOf(rows.spec->name()), attempt.version());
+    });
+  });
+  return undone;
+}
+
+pb::Outcome AssignAtOnce(Driver& driver, std::span<const TableRows> tables, Deadline deadline,
+                         const pb::Command& command) {
+  const uint64_t call = FingerprintOfCall(command, tables);
+  const auto assign = [&](std::span<const TableRows> some) {
+    return driver.Run("to assign values", command, deadline,
+                      SplitUpload(some, driver.config().shards), call);
+  };
+  if (!driver.With([&](const Session& session) { return session.HasAbandoned(call); })) {
+    return assign(tables);
+  }
+  const pb::Outcome attempt = assign(tables);
+  const std::vector<TableRows> undone = UndoneTables(driver, tables, attempt);
+  return undone.empty() ? attempt : assign(undone);
+}
+
+// No table can show whether a rollback has kept it, so its condition is judged again after one.
+pb::Outcome AssignNothing(Driver& driver, Deadline deadline, const pb::Command& command) {
+  const auto assign = [&] {
+    return driver.Run("to assign values", command, deadline, {}, FingerprintOfCall(command, {}));
+  };
+  const pb::Outcome outcome = assign();
+  const auto rolled_back_at = [](const Session& session) {
+    return session.view().rolled_back_at();
+  };
+  return outcome.version() < driver.With(rolled_back_at) ? assign() : outcome;
+}
+
+uint64_t FingerprintOfPiece(uint64_t call, size_t piece) { return Mix(call + piece) | 1; }
+
+std::optional<size_t> AbandonedPiece(Driver& driver, uint64_t call, size_t pieces) {
+  return driver.With([&](const Session& session) {
+    for (size_t i = 0; i < pieces; ++i) {
+      if (session.HasAbandoned(FingerprintOfPiece(call, i))) return std::optional(i);
+    }
+    return std::optional<size_t>();
+  });
 }
 
 // The repeat of a call that was given up goes on with the piece that it was waiting for.
 pb::Outcome SendPieces(Driver& driver, std::span<const Piece> pieces, pb::Command command,
-                       uint64_t call, Deadline deadline) {
-  const auto fingerprint = [call](size_t piece) { return Mix(call + piece) | 1; };
-  const std::optional<size_t> abandoned = driver.With([&](const Session& session) {
-    for (size_t i = 0; i < pieces.size(); ++i) {
-      if (session.HasAbandoned(fingerprint(i))) return std::optional(i);
-    }
-    return std::optional<size_t>();
-  });
+                       uint64_t call, std::optional<size_t> abandoned, Deadline deadline) {
   pb::Outcome outcome = abandoned ? pb::Outcome() : ClaimPieces(driver, command, deadline);
   for (size_t i = abandoned.value_or(0);
        i < pieces.size() && outcome.conflict() == pb::Condition::NONE; ++i) {
     command.mutable_piece()->set_index(i + 1);
     command.mutable_piece()->set_last(i + 1 == pieces.size());
     try {
-      outcome = driver.Run("to assign values", command, deadline,
-                           SplitUpload(pieces[i], driver.config().shards), fingerprint(i));
+      outcome =
+          driver.Run("to assign values", command, deadline,
+                     SplitUpload(pieces[i], driver.config().shards), FingerprintOfPiece(call, i));
     } catch (const InvalidArgument&) {
       WithdrawPieces(driver, deadline);
       throw;
     }
-  }
-  // The piece that was taken up knows only of its own tables.
-  const auto is_newer = [&](const TableRows& rows) {
-    return driver.With([&](const Session& session) {
-      const pb::TableRecord* record = session.RecordOf(TableIdOf(rows.spec->name()));
-      return record == nullptr || record->declared_version() > outcome.version();
-    });
-  };
-  if (abandoned && outcome.conflict() == pb::Condition::NONE &&
-      std::ranges::any_of(std::views::join(pieces), is_newer)) {
-    outcome.set_conflict(pb::Condition::LAPSED);
   }
   return outcome;
 }
@@ -163,18 +198,22 @@ pb::Outcome AssignRows(Driver& driver, std::span<const TableRows> tables, Deadli
                     "{} bytes: assign its tables or rows in several calls",
                     kMaxStepBytes >> 30, bytes));
   }
-  if (bytes == 0) return driver.Run("to assign values", std::move(command), deadline);
-  return driver.Run("to assign values", std::move(command), deadline,
-                    SplitUpload(tables, driver.config().shards));
+  if (bytes == 0) return AssignNothing(driver, deadline, command);
+  return AssignAtOnce(driver, tables, deadline, command);
 }
 
 pb::Outcome AssignInPieces(Driver& driver, std::span<const TableRows> tables, Deadline deadline,
                            const pb::Command& command, size_t piece_bytes) {
-  const std::vector<Piece> pieces = PiecesOf(tables, piece_bytes);
   const uint64_t call = FingerprintOfCall(command, tables);
+  const std::vector<Piece> pieces = PiecesOf(tables, piece_bytes);
   for (int attempt = 0; attempt < kAttemptsInPieces; ++attempt) {
-    pb::Outcome outcome = SendPieces(driver, pieces, command, call, deadline);
-    if (outcome.conflict() != pb::Condition::LAPSED) return outcome;
+    const std::optional<size_t> abandoned = AbandonedPiece(driver, call, pieces.size());
+    pb::Outcome outcome = SendPieces(driver, pieces, command, call, abandoned, deadline);
+    if (outcome.conflict() == pb::Condition::LAPSED) continue;
+    if (!abandoned) return outcome;
+    const std::vector<TableRows> undone = UndoneTables(driver, tables, outcome);
+    return undone.empty() ? outcome
+                          : AssignInPieces(driver, undone, deadline, command, piece_bytes);
   }
   throw Unavailable(
       "nothing was assigned: each attempt was cut short by a change to the tables, or by a piece "

@@ -6,6 +6,7 @@
 #include <array>
 #include <climits>
 #include <filesystem>
+#include <set>
 
 #include "client/catalog.h"
 #include "client/neighbours/host_group.h"
@@ -51,6 +52,7 @@ void LetPredecessorHear(Driver& driver, Deadline deadline) {
 
 void ThrowForUnseenDrops(Worker::State& worker) {
   std::vector<Clock> clocks;
+  std::set<std::string> causes;
   worker.driver.With([&](Session&) {
     for (const std::shared_ptr<Pushed>& pushed : worker.dropped) {
       if (pushed->drop_seen.exchange(true)) continue;
@@ -58,12 +60,12 @@ void ThrowForUnseenDrops(Worker::State& worker) {
       if (!fate.refusal.empty()) worker.ThrowRefused(fate.step.member, fate.refusal);
       ThrowIfForgotten(fate);
       clocks.push_back(fate.step.clock);
+      causes.insert(CauseOfDrop(fate, worker.driver.config().worker_name));
     }
   });
   if (clocks.empty()) return;
-  throw StepDropped(
-      fmt::format("worker '{}' was declared dead, and these clocks' steps were dropped: {}",
-                  worker.driver.config().worker_name, fmt::join(clocks, ", ")));
+  throw StepDropped(fmt::format("{}, and these clocks' steps were dropped: {}",
+                                fmt::join(causes, "; "), fmt::join(clocks, ", ")));
 }
 
 }  // namespace
@@ -75,6 +77,14 @@ void CheckName(std::string_view whose, std::string_view name) {
     throw InvalidArgument(
         fmt::format("{} needs a name of 1 to {} bytes of UTF-8", whose, kMaxNameBytes));
   }
+}
+
+std::string CauseOfDrop(const StepFate& fate, std::string_view worker, std::string_view ending) {
+  if (!fate.refusal.empty()) return fate.refusal;
+  if (fate.rolled_back)
+    return "the job was rolled back first, or its starting weights were replaced";
+  if (fate.parked) return "the others went on while it was open at a pause, a barrier or a break";
+  return fmt::format("worker '{}' was {} first", worker, ending);
 }
 
 void ThrowIfForgotten(const StepFate& fate) {
@@ -101,11 +111,13 @@ void Worker::State::SettlePushes() {
   for (; !pending.empty(); pending.pop_front()) {
     const StepFate& fate = *pending.front()->fate;
     if (fate.state == StepFate::State::kPending) return;
-    if (fate.state == StepFate::State::kSaved || fate.rolled_back) continue;
-    driver.Log(fmt::format(
-        "the step at clock {} {} dropped: {}", fate.step.clock,
-        fate.state == StepFate::State::kDropped ? "was" : "may have been",
-        fate.refusal.empty() ? "the worker was declared dead or replaced first" : fate.refusal));
+    if (fate.state == StepFate::State::kSaved) continue;
+    // The next step tells of a rollback.
+    if (!fate.rolled_back) {
+      driver.Log(fmt::format("the step at clock {} {} dropped: {}", fate.step.clock,
+                             fate.state == StepFate::State::kDropped ? "was" : "may have been",
+                             CauseOfDrop(fate, driver.config().worker_name)));
+    }
     std::erase_if(dropped, [](const auto& pushed) { return pushed->drop_seen.load(); });
     dropped.push_back(pending.front());
   }

@@ -22,6 +22,10 @@ namespace paceline {
 void CheckName(std::string_view whose, std::string_view name);
 void ThrowIfForgotten(const StepFate& fate);
 
+// `ending` is what befell the worker, if nothing else is to blame.
+std::string CauseOfDrop(const StepFate& fate, std::string_view worker,
+                        std::string_view ending = "declared dead or replaced");
+
 // A push, and whether the user has learnt that it was dropped.
 struct Pushed {
   std::shared_ptr<const StepFate> fate;  // Changes under the driver's lock.

@@ -182,7 +182,7 @@ bool Recorder::Poll() {
   const size_t before = pending_.size();
   for (; !pending_.empty(); pending_.pop_front()) {
     const Ticket::Status state = pending_.front().state();
-    if (state == Ticket::Status::kPending) break;
+    if (state == Ticket::Status::kPending || state == Ticket::Status::kUnknown) break;
     ++(state == Ticket::Status::kSaved ? acknowledged_ : dropped_);
     Record record;
     record.mutable_fate()->set_saved(state == Ticket::Status::kSaved);

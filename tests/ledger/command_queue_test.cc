@@ -107,10 +107,22 @@ TEST_F(Commands, ARepeatTakesUpTheWriteThatTimedOut) {
 }
 
 TEST_F(Commands, AWriteThatARollbackHasUndoneIsRunAgain) {
+  pb::Command declaration;
+  declaration.mutable_declare()->set_name("ads");
+  const Call first = Submit(declaration);
+  TimeOut(first);
+  Commit(first.id);
+  job_.ledger.set_reshaped_at(6);
+  EXPECT_NE(Submit(declaration).id, first.id);
+}
+
+// The checkpoint may hold it. Its caller asks the tables, and then assigns anew what they lack.
+TEST_F(Commands, AnAssignmentIsTakenUpOnceEvenAfterARollback) {
   const Call first = Assign("rows");
   TimeOut(first);
   Commit(first.id);
   job_.ledger.set_reshaped_at(6);
+  EXPECT_EQ(Assign("rows").id, first.id);
   EXPECT_NE(Assign("rows").id, first.id);
 }
 

@@ -1,6 +1,7 @@
 """A ticket says what the shards hold, whatever the worker did while its step was open."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext, suppress
 
 import pytest
 import torch
@@ -67,3 +68,16 @@ def test_the_adapter_trains_that_batch_and_those_after_it_once(job):
     weights, _ = run_ranks(job, train)
     alone = KEYS["long"][SIZES["short"] : SIZES["long"]]
     assert weights == [once if key in alone else once / 2 for key, once in enumerate(EACH_ONCE)]
+
+
+@pytest.mark.parametrize("call", ["barrier", "paused"])
+def test_an_assignment_that_timed_out_has_landed_before_the_worker_goes_on(job, call):
+    with paceline.connect(job, "editor") as worker:
+        table, observer = worker.sparse("t", dim=1024), paceline.observe(job)
+        observer.read({"t": [0]})
+        with suppress(paceline.Unavailable):
+            worker.assign({table: (range(20_000), torch.ones(20_000, 1024).numpy())}, timeout=0)
+        if call == "barrier":
+            worker.barrier("edited", 1)
+        with worker.paused() if call == "paused" else nullcontext():
+            assert observer.read({"t": [0]})["t"].all()

@@ -14,7 +14,6 @@ Cause: src/client/worker.cc, Worker::State::SettlePushes, treats `fate.rolled_ba
   step. It may be meant, but no page says so.
 """
 
-# Open: broken promise.
 import subprocess
 import tempfile
 

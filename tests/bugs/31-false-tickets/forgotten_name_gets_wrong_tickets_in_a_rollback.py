@@ -19,7 +19,6 @@ Cause: src/core/protocol/client/restore_script.cc, PositionOf, archives the name
   the other job's `trained_below` for this member's next clock.
 """
 
-# Open: wrong answer.
 # Variants: --foreign
 import signal
 import subprocess

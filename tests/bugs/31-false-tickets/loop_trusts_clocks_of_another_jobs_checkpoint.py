@@ -21,7 +21,6 @@ Cause: python/paceline/_rewind.py, Rewinder.rewind, takes each of its steps whos
   counts the clocks of another job.
 """
 
-# Open: lost data.
 # Variants: --cursors --torch
 import sys
 import tempfile

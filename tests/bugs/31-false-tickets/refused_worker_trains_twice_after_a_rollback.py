@@ -17,7 +17,6 @@ Cause: src/core/protocol/client/membership.cc, FillBeat, settles a refused step 
   EndMemberships (restore_script.cc) assumes the same.
 """
 
-# Open: wrong answer.
 import tempfile
 
 import paceline

@@ -15,7 +15,6 @@ Cause: src/core/protocol/client/session.cc, Session::UndoneAt, and Driver::Run i
   say which version the checkpoint was of.
 """
 
-# Open: lost data.
 import tempfile
 import time
 

@@ -14,7 +14,6 @@ Cause: src/core/protocol/client/command_queue.cc. Only a write, Membership::Push
   for pushes, but not for it.
 """
 
-# Open: wrong answer.
 import contextlib
 import time
 

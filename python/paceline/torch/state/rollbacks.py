@@ -50,7 +50,7 @@ class Rollbacks:
         position = self.worker._bookmark.position()
         if position.rollback <= self._records.since:
             return
-        if position.trained_below < self._trained_below:
+        if max(position.trained_below, 0) < self._trained_below:
             raise self._records.rolled_back("the end of this script's last loop")
         if not self._is_in_job():
             raise self._records.rolled_back(self._last)

@@ -5,6 +5,7 @@
 #include "core/base/hash.h"
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/timing/staging.h"
+#include "core/protocol/wire/outcomes.h"
 #include "core/protocol/wire/shard_set.h"
 
 namespace paceline {
@@ -22,6 +23,11 @@ bool TakesSnapshot(const pb::Command& command) {
 
 bool FreesSnapshot(const pb::Command& command) {
   return command.pin().hold() != 0 && (command.pin().release() || command.pin().base() != 0);
+}
+
+bool MayHaveApplied(const pb::Outcome& outcome) {
+  return outcome.conflict() == pb::Condition::NONE &&
+         (outcome.error().empty() || outcome.error() == kOutcomeForgotten);
 }
 
 }  // namespace
@@ -43,7 +49,7 @@ uint64_t FingerprintOf(const pb::Command& command, const std::vector<Payload>& u
 
 uint64_t CommandQueue::Submit(pb::Command command, std::vector<Payload> upload,
                               uint64_t fingerprint, Version undone_at) {
-  if (RepeatsAbandoned(fingerprint, undone_at))
+  if (RepeatsAbandoned(command, fingerprint, undone_at))
     return std::exchange(abandoned_, std::nullopt).value().id;
   const bool is_write = IsWrite(command);
   if (is_write) Supersede();
@@ -58,10 +64,12 @@ uint64_t CommandQueue::Submit(pb::Command command, std::vector<Payload> upload,
   return last_sequence_;
 }
 
-bool CommandQueue::RepeatsAbandoned(uint64_t fingerprint, Version undone_at) const {
+bool CommandQueue::RepeatsAbandoned(const pb::Command& command, uint64_t fingerprint,
+                                    Version undone_at) const {
   if (!abandoned_ || abandoned_->fingerprint != fingerprint) return false;
   const auto outcome = outcomes_.find(abandoned_->id);
-  return outcome == outcomes_.end() || outcome->second.version() >= undone_at;
+  return outcome == outcomes_.end() || outcome->second.version() >= undone_at ||
+         (command.has_assign() && MayHaveApplied(outcome->second));
 }
 
 void CommandQueue::Start(Pending pending) {

@@ -23,7 +23,8 @@ class CommandQueue {
       : job_(job), stager_(stager), reader_(reader) {}
 
   // Returns the command's id, which is its first sequence number. The repeat of an abandoned write
-  // gets that one's id, and adds no command, unless that one ran before `undone_at`.
+  // gets that one's id, and adds no command, unless that one ran before `undone_at`. An assignment
+  // that may have been applied is taken up even then, since it is not harmless to run twice.
   uint64_t Submit(pb::Command command, std::vector<Payload> upload, uint64_t fingerprint = 0,
                   Version undone_at = 0);
   bool HasAbandoned(uint64_t fingerprint) const {
@@ -64,7 +65,7 @@ class CommandQueue {
     Time since;
   };
 
-  bool RepeatsAbandoned(uint64_t fingerprint, Version undone_at) const;
+  bool RepeatsAbandoned(const pb::Command& command, uint64_t fingerprint, Version undone_at) const;
   bool HasSupersededWrite() const;
   void Start(Pending pending);
 

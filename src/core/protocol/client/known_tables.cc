@@ -39,9 +39,9 @@ uint32_t KnownTables::NumberOf(TableId table) const {
   return record->number();
 }
 
-Version KnownTables::DroppedBy(TableId table) const {
+bool KnownTables::DroppedAfter(TableId table, Version seen) const {
   const auto found = dropped_by_.find(table);
-  return found == dropped_by_.end() ? 0 : found->second;
+  return found != dropped_by_.end() && found->second > seen;
 }
 
 const pb::TableRecord* KnownTables::RecordOf(TableId table) const {

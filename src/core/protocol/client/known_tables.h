@@ -21,9 +21,7 @@ class KnownTables {
   // Null if the table is not in the catalog.
   const pb::TableRecord* RecordOf(TableId table) const;
   // Whether a table of this name has been dropped since this client saw that version.
-  bool DroppedAfter(TableId table, Version seen) const { return DroppedBy(table) > seen; }
-  // The version at which it learned of the last such drop, or 0.
-  Version DroppedBy(TableId table) const;
+  bool DroppedAfter(TableId table, Version seen) const;
 
  private:
   Version version_ = 0;
@@ -31,7 +29,7 @@ class KnownTables {
   std::vector<Catalog::node_type> former_specs_;
   std::map<TableId, pb::TableRecord> records_;
   std::map<uint32_t, TableId> by_number_;
-  std::map<TableId, Version> dropped_by_;
+  std::map<TableId, Version> dropped_by_;  // When it learned of each name's last drop.
 };
 
 }  // namespace paceline

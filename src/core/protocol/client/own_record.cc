@@ -80,12 +80,7 @@ void OwnRecord::Recollect(Version absent_at, std::optional<pb::WorkerRecord> fou
     found->clear_cursor();
     if (position.has_cursor()) found->set_cursor(position.cursor());
     found->set_trained_below(position.trained_below());
-    // Whatever became of its last steps, the job now holds those that the checkpoint does.
-    if (rolled_back_ && found->fate_unknown() && position.member() <= last.member()) {
-      found->set_next_clock(std::max(last.next_clock(), position.trained_below()));
-      found->set_fate_unknown(false);
-      found->set_rolled_back(true);
-    }
+    found->set_trained_by(position.trained_by());
   }
   pb::Recollection& recollection = recollection_.emplace();
   recollection.set_absent_at(absent_at);

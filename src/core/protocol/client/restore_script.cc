@@ -23,6 +23,7 @@ pb::WorkerRecord PositionOf(const pb::WorkerRecord& worker) {
   position.set_state(worker.default_name() ? pb::WorkerRecord::DEAD : pb::WorkerRecord::LEFT);
   if (worker.has_cursor()) position.set_cursor(worker.cursor());
   position.set_trained_below(worker.trained_below());
+  position.set_trained_by(worker.trained_by());
   return position;
 }
 
@@ -36,7 +37,7 @@ void EndMemberships(pb::LedgerState& saved, bool is_rollback) {
     if (const auto pass = passes.find(worker.pass()); pass != passes.end()) {
       ReturnShare(*pass->second, *worker.mutable_share());
     }
-    const bool may_loop = worker.trained_below() > 0 && worker.state() != pb::WorkerRecord::LEFT;
+    const bool may_loop = worker.trained_below() > 0 && !IsPasserBy(worker);
     if ((worker.has_cursor() && !worker.default_name()) || (is_rollback && may_loop)) {
       *resumable.Add() = PositionOf(worker);
     }
@@ -137,6 +138,7 @@ RestoreScript::RestoreScript(Source source, Target target)
   pb::LedgerState& saved = *restore.mutable_begin() = source_.ledger;
   saved.clear_events();
   saved.clear_outcomes();
+  saved.clear_ended_members();
   EndMemberships(saved, target_.replace);
   // A rollback keeps the job's own records of workers, which tell each what became of its steps.
   const int workers_kept = target_.replace ? 0 : kRecordsInCommand;

@@ -128,7 +128,7 @@ void RowCache::Clear() {
 }
 
 RowCache::Found RowCache::Find(const TableKeys& table, const Reader& reader) {
-  const bool current = FollowMember(reader.member);
+  const bool current = FollowMember(reader.member) && reader.saved_below.has_value();
   while (!batches_.empty() && !MayServe(batches_.front(), reader)) EvictOldestBatch();
   while (current && !own_steps_.empty() && own_steps_.front().clock < reader.saved_below) {
     SettleOldestStep();

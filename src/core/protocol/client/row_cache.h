@@ -44,8 +44,9 @@ class RowCache {
   struct Reader {
     MemberId member = 0;
     Clock clock = 0;
-    int64_t bound = 0;      // Of `clock`.
-    Clock saved_below = 0;  // The member's steps below this clock are acknowledged.
+    int64_t bound = 0;  // Of `clock`.
+    // The member's steps below this clock are acknowledged. If that is unknown, no row is served.
+    std::optional<Clock> saved_below = 0;
     uint32_t live_workers = 1;
   };
 

@@ -49,8 +49,8 @@ class Session {
   // The `fingerprint` is as in CommandQueue, for a caller that may abandon and repeat it.
   uint64_t Submit(pb::Command command, std::vector<Payload> upload = {}, uint64_t fingerprint = 0);
   bool HasAbandoned(uint64_t fingerprint) const { return commands_.HasAbandoned(fingerprint); }
-  // An assignment of these slices before that version is void, as far as this client has heard.
-  Version UndoneAt(const std::vector<Payload>& assigned) const;
+  // Whether the table has what was written to it at that version, as far as this client has heard.
+  bool Holds(TableId table, Version written) const;
   // Once this has a value, view() and catalog() are at least as new as the outcome.
   std::optional<pb::Outcome> TakeOutcome(uint64_t command);
   // In place of TakeOutcome. False if the command has not run, and never will.

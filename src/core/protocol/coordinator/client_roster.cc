@@ -181,8 +181,11 @@ std::optional<pb::Departure> ClientRoster::DepartureOf(const Client& client,
   if (record == nullptr || record->session() != client.peer) return std::nullopt;
   pb::Departure departure;
   departure.set_member(member);
-  if (leaves) departure.set_crowded_table(worker.crowded_table());
-  if (leaves) return departure;
+  if (leaves) {
+    departure.set_crowded_table(worker.crowded_table());
+    departure.set_refused(worker.refused());
+    return departure;
+  }
   if (dies) {
     departure.set_death(client.death);
     departure.set_slow_items(client.slow_items);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/protocol/ledger/ended_members.h"
 #include "core/protocol/ledger/lineage.h"
 #include "core/protocol/ledger/meetings.h"
 #include "core/protocol/ledger/pass_parts.h"
@@ -43,6 +44,10 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
   if (!beat.has_worker()) return;
   if (state.has_loss_scale()) *view.mutable_loss_scale() = state.loss_scale();
   const pb::WorkerRecord* worker = ledger.FindWorker(beat.worker().name());
+  if (worker == nullptr || worker->member() != beat.worker().member()) {
+    const pb::EndedMember* ended = FindEnded(state, beat.worker().member());
+    if (ended != nullptr) *view.mutable_ended() = *ended;
+  }
   if (worker == nullptr)
     return view.set_forgotten_since(ledger.ForgottenSince(beat.worker().name()));
   *view.mutable_worker() = *worker;

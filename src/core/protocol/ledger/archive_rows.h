@@ -33,9 +33,9 @@ struct ArchiveEntry {
   std::string record;
 };
 
-// A default name that left. It has no tickets to settle, and nobody will resume it.
+// A default name that left for good. It has no tickets to settle, and nobody will resume it.
 inline bool IsPasserBy(const pb::WorkerRecord& worker) {
-  return worker.default_name() && worker.state() == pb::WorkerRecord::LEFT;
+  return worker.default_name() && worker.state() == pb::WorkerRecord::LEFT && !worker.refused();
 }
 
 // None for a passer-by.

@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <set>
 
+#include "core/protocol/ledger/ended_members.h"
 #include "core/protocol/ledger/known_files.h"
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/ledger/named_files.h"
@@ -100,6 +101,7 @@ void Ledger::ArchiveWorkers(const std::vector<int>& places, RoundEffect& effect)
   for (const int place : places) {
     const pb::WorkerRecord& worker = state_.workers(place);
     Mark(worker.name(), worker.since_version(), effect);
+    NoteEnded(state_, worker);
     if (auto entry = EntryOf(worker)) effect.archived->push_back(*std::move(entry));
   }
   state_.set_archived_workers(state_.archived_workers() + places.size());

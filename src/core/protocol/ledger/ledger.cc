@@ -9,6 +9,7 @@
 
 #include "core/base/median.h"
 #include "core/protocol/ledger/clipping.h"
+#include "core/protocol/ledger/ended_members.h"
 #include "core/protocol/ledger/fault.h"
 #include "core/protocol/ledger/lineage.h"
 #include "core/protocol/ledger/loss_scaling.h"
@@ -34,6 +35,7 @@ pb::WorkerRecord RecordFor(const pb::Join& join) {
   worker.set_state(join.recalled().state());
   worker.set_next_clock(join.recalled().next_clock());
   worker.set_trained_below(join.recalled().trained_below());
+  worker.set_trained_by(join.recalled().trained_by());
   if (join.recalled().has_cursor()) worker.set_cursor(join.recalled().cursor());
   return worker;
 }
@@ -182,6 +184,7 @@ void Ledger::ApplySteps(const pb::Manifest& manifest) {
     }
     if (step.has_cursor()) worker.set_cursor(step.cursor());
     if (!UnderFirstRules()) worker.set_trained_below(step.clock() + 1);
+    if (state_.rules() >= kRulesWithAuthors) worker.set_trained_by(worker.session());
     state_.set_highest_clock(std::max(state_.highest_clock(), step.clock()));
     state_.set_examples(state_.examples() + step.examples());
     if (step.has_pass()) UsePass(worker, step.pass());
@@ -254,6 +257,7 @@ void Ledger::Depart(const pb::Departure& departure) {
 
   pb::WorkerRecord& worker = *state_.mutable_workers(member.worker);
   worker.set_state(StateAfter(departure));
+  worker.set_refused(departure.refused());
   worker.clear_active_progress();
   worker.clear_active_millis();
   if (!UnderFirstRules()) worker.set_gone_version(version());
@@ -295,9 +299,14 @@ void Ledger::ApplyJoins(const pb::Manifest& manifest) {
       Note("rejoin", join.name() + " rejoined");
     }
     if (worker.session() != join.session()) ForgetScaler(state_, worker);
+    if (!is_new && worker.session() != join.session()) NoteEnded(state_, worker);
     if (worker.session() != join.session()) worker.clear_attendance();
     worker.clear_rolled_back();
     worker.clear_pass_sequence();
+    worker.clear_refused();
+    if (state_.rules() >= kRulesWithAuthors) {
+      worker.set_previous_session(is_new ? join.recalled().session() : worker.session());
+    }
     worker.set_previous_member(worker.member());
     worker.set_previous_next_clock(worker.next_clock());
     state_.set_last_member(state_.last_member() + 1);

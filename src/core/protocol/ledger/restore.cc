@@ -13,6 +13,7 @@
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/ledger/pass_files.h"
 #include "core/protocol/ledger/pass_queue.h"
+#include "core/protocol/ledger/restored_versions.h"
 #include "core/protocol/ledger/tables.h"
 #include "core/protocol/wire/capacity.h"
 #include "paceline/errors.h"
@@ -151,6 +152,7 @@ void Ledger::BeginRollback(const pb::Command::Restore& restore, RoundEffect& eff
     worker.clear_share();
     worker.clear_cursor();
     worker.clear_trained_below();
+    worker.clear_trained_by();
     worker.clear_scales_loss();
   }
   state_.clear_loss_scale();
@@ -173,6 +175,7 @@ void Ledger::TakeOver(const pb::LedgerState& saved, RoundEffect& effect) {
     if (IsDropped(table)) continue;
     if (table.loader() != 0) table.set_loader(kLostLoader);
     effect.declared.push_back(table.spec());
+    if (state_.rules() >= kRulesWithAuthors) NoteRestore(saved, table);
     AddTable(std::move(table));
   }
   state_.set_catalog_version(version());
@@ -220,6 +223,7 @@ void Ledger::RestorePosition(const pb::WorkerRecord& saved) {
   pb::WorkerRecord& worker = *state_.mutable_workers(place->second);
   if (saved.has_cursor()) worker.set_cursor(saved.cursor());
   worker.set_trained_below(saved.trained_below());
+  worker.set_trained_by(saved.trained_by());
 }
 
 // Only its cursor goes on. It joins afresh, at the same clock as everyone else.

@@ -51,6 +51,10 @@ constexpr uint32_t kRulesWithGapsInTerms = 9;
 constexpr uint32_t kRulesWithAllWrites = 9;
 // A stop that counts as an earlier one still reaches the workers that have connected since.
 constexpr uint32_t kRulesWithStoppedMembers = 9;
+// A position names the session whose step it is, and a restored table the versions that it holds.
+constexpr uint32_t kRulesWithAuthors = 9;
+// The ledger knows how far a dead member came, even once its record is gone.
+constexpr uint32_t kRulesWithEndedMembers = 9;
 constexpr uint32_t kRules = 9;
 
 }  // namespace paceline
