@@ -207,7 +207,6 @@ _PARAMETERS = {
     "worker_pause": (_P, c_double),
     "worker_resume": (_P,),
     "worker_barrier": (_P, c_char_p, c_uint64, c_double),
-    "worker_reach_barrier": (_P, c_char_p, c_uint64),
     "worker_take_seat": (_P, c_char_p, c_double),
     "worker_leave_seat": (_P, c_char_p),
     "worker_leave_barrier": (_P,),

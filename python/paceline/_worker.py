@@ -57,6 +57,8 @@ class Worker:
         # Set inside the adapter's epochs(), which knows a restart from a new run.
         self._skips_finished_passes = False
         self._refusal: str | None = None  # Of a `break`, at which nothing can be raised.
+        # A weak reference to what tells the adapter that the script is past its last loop.
+        self._before_barrier: Callable[[], Callable[[bool], bool] | None] = lambda: None
         self._loads = Loads(self._handle)
         _connections.add(self._handle)
         chosen = ctypes.c_char_p()
@@ -277,16 +279,13 @@ class Worker:
     def barrier(self, name: str, number: int, timeout: float | None = None) -> None:
         """Waits, paused, until every connected worker that has named it has come to `number`.
 
-        So 0 only makes this worker one of them. It stays one until it names another barrier,
-        leaves this one, closes or dies.
+        So 0 only makes this worker one of them. It stays one, of each barrier that it has named,
+        until it calls leave_barrier(), closes or dies.
         """
         place = _convert.text("a barrier's name", name), _convert.count("number", number)
+        if (before := self._before_barrier()) is not None:
+            before(True)
         _native.call("worker_barrier", self._handle.pointer, *place, _convert.seconds(timeout))
-
-    def _reach_barrier(self, name: str, number: int) -> None:
-        """As barrier(), but it goes on at once."""
-        place = _convert.text("a barrier's name", name), number
-        _native.call("worker_reach_barrier", self._handle.pointer, *place)
 
     def leave_barrier(self) -> None:
         if not self._handle.inherited:

@@ -132,3 +132,51 @@ def test_status_names_a_worker_that_hangs_in_a_step_that_nobody_waits_for(job):
     with paceline.connect(job, "w") as worker:
         for _ in worker.steps(paceline.Pass("p", 1, 1)):
             await_status(job, "w, whose own code has been in one step")
+
+
+def test_a_script_may_name_a_barrier_for_each_epoch_but_not_go_back_to_a_forgotten_one(job):
+    with paceline.connect(job) as worker:
+        for epoch in range(70):
+            worker.barrier(f"epoch {epoch}", 0)
+            worker.barrier(f"epoch {epoch}", 1)
+        worker.barrier("epoch 6", 2)
+        with pytest.raises(paceline.InvalidArgument, match="64 barriers at most"):
+            worker.barrier("epoch 5", 2)
+
+
+def test_a_barrier_gives_no_clock_to_a_paused_worker_that_has_never_trained(job):
+    paceline.set_mode("lockstep", job)
+    with (
+        paceline.connect(job, "trainer") as trainer,
+        paceline.connect(job, "scorer") as scorer,
+        scorer.paused(),
+        ThreadPoolExecutor() as pool,
+    ):
+        scorer.barrier("end", 0)
+        trainer.barrier("end", 0)
+        waiting = pool.submit(scorer.barrier, "end", 1, 60)
+        await_status(job, "trainer to reach")
+        for step, _ in trainer.steps([0]):
+            step.push()
+        trainer.barrier("end", 1, 60)
+        waiting.result()
+        states = {it["name"]: it["state"] for it in paceline.status(job)["workers"]}
+        assert states["scorer"] != "live"
+
+
+@pytest.mark.parametrize("has_trained", [False, True])
+def test_a_second_stop_is_the_same_decision_only_from_a_worker_whose_loop_has_ended(
+    job, has_trained
+):
+    paceline.set_mode("async", job)
+    with paceline.connect(job) as first, paceline.connect(job) as second:
+        if has_trained:
+            second.begin().push()
+        first.stop_job()
+        first.clear_stop()
+        second.dense("t", 1)  # The answer tells it of the stop.
+        with paceline.connect(job) as later:
+            second.stop_job()
+            for name, worker in enumerate((first, later)):
+                worker.dense(f"t{name}", 1)
+            assert (first.stopped, later.stopped) == (not has_trained, True)

@@ -12,7 +12,6 @@ Cause: python/paceline/torch/state/epochs.py:Epochs.await_ranks waits for min(wo
   or min_workers), so workers= can only lower the number, and it waits for nobody if the rank is
   None. Attendance.missing ignores a rank that has never entered.
 """
-# Open: lost data.
 # Variants: --no-rank
 
 import sys

@@ -11,7 +11,6 @@ Cause: python/paceline/torch/state/course.py:Course._leave_epochs moves to the b
   epochs ...", at which a rank that is still in the epoch is not seen (meeting.py:Meeting._barrier).
 """
 
-# Open: wrong answer.
 import tempfile
 import time
 

@@ -13,7 +13,6 @@ Cause: python/paceline/torch/state/progress.py:Progress.begin_loop gives each pa
   seen.
 """
 
-# Open: wrong answer.
 import time
 
 import torch

@@ -10,7 +10,6 @@ Cause: python/paceline/torch/state/progress.py:Progress.await_others_batches wai
   gradient (Course.note_gradient).
 """
 
-# Open: wrong answer.
 import time
 
 import torch

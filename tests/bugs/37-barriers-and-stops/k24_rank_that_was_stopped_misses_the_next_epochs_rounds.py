@@ -12,7 +12,6 @@ Cause: src/core/protocol/coordinator/companies.cc calls back only parked workers
   opens. A dead one rejoins at its next step.
 """
 
-# Open: wrong answer.
 import os
 import signal
 import time

@@ -11,7 +11,6 @@ Cause: python/paceline/torch/state/progress.py:Progress.leave_loop announces not
   rank waits in await_others_batches with no timeout. For --edit, editor.py:Editor._meet_for waits
   for rank 0, which rests at Stage.JUDGING.
 """
-# Open: hang.
 # Variants: --edit
 
 import os

@@ -11,7 +11,6 @@ Cause: python/paceline/torch/state/epochs.py:Epochs.meet and attendance.py:Atten
   wait for rank 0 whenever there is a state or a scheduler.
 """
 
-# Open: hang.
 import os
 import signal
 

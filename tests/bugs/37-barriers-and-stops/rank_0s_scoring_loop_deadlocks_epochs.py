@@ -12,7 +12,6 @@ Cause: python/paceline/torch/state/epochs.py:Epochs.await_ranks sets _owners for
   batches, even one that only scores. So in Epochs.meet rank 0 needs rank 1's attendance, which rank
   1 never records. Progress.begin_loop also closes the gap to edits.
 """
-# Open: hang.
 # Variants: --edit
 
 import sys

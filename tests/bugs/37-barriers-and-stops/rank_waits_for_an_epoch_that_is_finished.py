@@ -11,7 +11,6 @@ Cause: python/paceline/torch/state/attendance.py:Attendance.come_to lets a resta
   and await_return never asks whether the epoch has been finished meanwhile (Epochs.is_behind).
 """
 
-# Open: hang.
 import os
 import signal
 import time

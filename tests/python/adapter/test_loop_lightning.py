@@ -140,7 +140,7 @@ def test_a_dropped_step_is_made_up_for(job, worker, kind, at, options, limits):
 
 
 def test_a_loader_that_it_cannot_shard_is_refused(worker, monkeypatch):
-    monkeypatch.setattr("paceline.torch.loop.distributed._has_peers", lambda: True)
+    monkeypatch.setattr("paceline.torch.loop.distributed.has_peers", lambda: True)
     with pytest.raises(paceline.InvalidArgument, match="DistributedSampler"):
         Module(worker).fit()
 

@@ -32,8 +32,8 @@ from torch.testing import assert_close
 
 import paceline
 import paceline.torch as pt
+from paceline import _seats
 from paceline.torch.state import records
-from paceline.torch.state.attendance import Attendance
 
 LOSSES = [5, 4, 4.5, 4.5, 3, 3.5, 3.5, 3.5, 1]
 
@@ -345,16 +345,14 @@ def test_all_end_with_an_edit_that_rank_0_has_made_alone(job):
 
 
 def test_epochs_over_own_batches_wait_for_a_rank_that_starts_late(job, monkeypatch):
-    looks, count = [], Attendance.count
-
     def script(rank):
-        until(lambda: rank == 0 or len(looks) > 2)
+        if rank:
+            until_awaited(job, "rank 1")
         with launch(job, rank=rank) as (model, optimizer):
             for _ in optimizer.epochs("run", 2):
                 train(model, optimizer, share_of(rank))
 
     monkeypatch.setenv("WORLD_SIZE", "2")
-    monkeypatch.setattr(Attendance, "count", lambda *given: looks.append(0) or count(*given))
     in_threads(partial(script, 0), partial(script, 1))
     assert in_job(job) == [2] * ROWS
 
@@ -447,16 +445,16 @@ def test_a_worker_that_was_left_behind_takes_the_jobs_state_and_decides_nothing(
 
 @pytest.mark.parametrize("begins_anew", [False, True])
 def test_epochs_go_on_after_a_timeout(worker, monkeypatch, begins_anew):
-    barrier, failed = paceline.Worker.barrier, []
+    barrier, failed = _seats.wait, []
     _, optimizer = wrap(worker)
 
-    def late_once(self, name, number, timeout):
+    def late_once(worker, name, number, seconds, **terms):
         if number not in failed:
             failed.append(number)
             raise paceline.Unavailable("another worker is late")
-        barrier(self, name, number, timeout)
+        return barrier(worker, name, number, seconds, **terms)
 
-    monkeypatch.setattr(paceline.Worker, "barrier", late_once)
+    monkeypatch.setattr(_seats, "wait", late_once)
     state, given = {"count": 0}, []
     loops = [optimizer.epochs("run", 3, state)]
     while True:
@@ -473,12 +471,7 @@ def test_epochs_go_on_after_a_timeout(worker, monkeypatch, begins_anew):
 
 
 @pytest.mark.parametrize("source", ["pass", "own"])
-def test_an_epoch_waits_for_what_only_a_rank_that_restarts_can_do(job, source, monkeypatch):
-    is_missed, await_return = threading.Event(), Attendance.await_return
-    monkeypatch.setattr(
-        Attendance, "await_return", lambda *it: is_missed.set() or await_return(*it)
-    )
-
+def test_an_epoch_waits_for_what_only_a_rank_that_restarts_can_do(job, source):
     def script(model, optimizer, rank, crash_at=None):
         for _ in optimizer.epochs("run", 1, state := {"is_judged": False}):
             train(model, optimizer, items("all") if source == "pass" else share_of(rank), crash_at)
@@ -491,7 +484,7 @@ def test_an_epoch_waits_for_what_only_a_rank_that_restarts_can_do(job, source, m
     def with_restart(model, optimizer, rank):
         with contextlib.suppress(Crash), optimizer.worker:
             return script(model, optimizer, rank, crash_at=None if rank else 1)
-        assert is_missed.wait(120)
+        until_awaited(job, "rank 0")
         with launch(job, rank=0) as made:
             return script(*made, 0)
 

@@ -10,7 +10,7 @@ from programs import cluster
 from programs.program import BATCH, EPOCHS, ITEMS
 
 # Besides the script's own points, a fault may come before or after one of these calls.
-_CALLS = ("worker_assign_if", "worker_barrier", "worker_reach_barrier", "step_push_tuned")
+_CALLS = ("worker_assign_if", "worker_take_seat", "step_push_tuned")
 _SLOW_SECONDS = 0.01
 
 

@@ -10,6 +10,7 @@ from torch.utils.data import DataLoader, RandomSampler, SequentialSampler
 
 from paceline._errors import InvalidArgument
 from paceline._loader_feed import sampler_role
+from paceline.torch.state.collectives import count_of, has_peers
 
 _IN_A_PASS = (
     "the loop over a pass ran a collective, such as all_reduce or DDP's. That would hang, since "
@@ -23,10 +24,6 @@ _WITH_A_REPEAT = (
 )
 
 
-def _has_peers() -> bool:
-    return dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1
-
-
 def watch_collectives(
     pass_name: str | None, has_repeated: Callable[[], bool]
 ) -> Callable[[], None]:
@@ -34,11 +31,11 @@ def watch_collectives(
 
     A rank may have a group with helpers that take no batches, as for a model in several parts.
     """
-    if not _has_peers():
+    if not has_peers():
         return lambda: None
     c10d: Any = dist.distributed_c10d
     world, rank, store = dist.group.WORLD, dist.get_rank(), c10d._get_default_store()
-    before = {group: _collectives_of(group) for group in c10d._world.pg_map}
+    before = {group: count_of(group) for group in c10d._world.pg_map}
     key = "paceline.own" if pass_name is None else f"paceline/{pass_name}"
     if len(before) > 1:
         with suppress(RuntimeError):  # The store's process has died, and the loop goes on.
@@ -51,20 +48,13 @@ def watch_collectives(
     def refuse() -> None:
         if pass_name is None and not has_repeated():
             return
-        used = [group for group, count in before.items() if _collectives_of(group) != count]
+        used = [group for group, count in before.items() if count_of(group) != count]
         for group in used:
             del before[group]
         if any(group is world or is_shared_in(group) for group in used):
             raise InvalidArgument(_WITH_A_REPEAT if pass_name is None else _IN_A_PASS)
 
     return refuse
-
-
-def _collectives_of(group: Any) -> int:
-    try:
-        return int(group._get_sequence_number_for_group())
-    except RuntimeError:  # Its backend does not count them.
-        return 0
 
 
 def require_no_reducer(model: nn.Module) -> None:
@@ -78,7 +68,7 @@ def require_no_reducer(model: nn.Module) -> None:
 
 def require_sharded(batches: object) -> None:
     """Lightning shards only a loader that it can see, and steps() hides this one."""
-    if not isinstance(batches, DataLoader) or sampler_role(batches) or not _has_peers():
+    if not isinstance(batches, DataLoader) or sampler_role(batches) or not has_peers():
         return
     sampler = getattr(batches.batch_sampler, "sampler", batches.sampler)
     if type(sampler) in (RandomSampler, SequentialSampler):

@@ -38,6 +38,7 @@ class Loader:
         self.pin: Pin | None = None
         self.is_editing = False
         self.on_lookup: Callable[[Lookup], None] | None = None
+        self.before_next_version: Callable[[], None] | None = None  # Outside a step.
         self._observer, self._previews = observer, previews
         self._lent: Pin | None = None  # For a copy that is made in a step.
         self._timeout: float | None = None
@@ -92,6 +93,12 @@ class Loader:
             yield
         finally:
             self._timeout, self._read_timeout = before
+
+    def outdate(self, wait: Callable[[], None]) -> None:
+        """The model's next use calls `wait`, and then gets the newest version."""
+        with self._turn():
+            self._move_to(None, may_wait=False)
+            self.before_next_version = wait
 
     # What its tables call.
 
@@ -208,6 +215,9 @@ class Loader:
             self._require_unchanged(self._moving)
         if self.ticket is not None and self.ticket._state(peek=True) == "pending":
             self.ticket._settle(self._timeout)  # The worker reports a drop that nobody redoes.
+        if self.before_next_version is not None:
+            self.before_next_version()
+            self.before_next_version = None
         self._show(self._newest(self._is_averaged), keep_changes)
 
     def _newest(self, averaged: bool) -> Pin:

@@ -1,57 +1,129 @@
-"""The ranks that an epoch cannot do without. A barrier alone would go on without a dead one."""
+"""The ranks that an epoch cannot do without, which its meetings wait for even if they are dead."""
 
+import time
 from collections.abc import Callable, Collection
 
+from paceline._errors import InvalidArgument, Unavailable
+from paceline.torch.state.rank import Seat
 from paceline.torch.state.records import Records
 
+Needs = dict[str, object]  # Terms of a seat at a barrier.
 _SECONDS_FOR_A_RESTART = 1800.0
 
 
 class Attendance:
-    """Each such rank records the number of the latest meeting that it has come to."""
+    """Each such rank records how far its work is done, since that outlasts its process."""
 
-    def __init__(self, records: Records, epochs: str, rank: int | None) -> None:
+    def __init__(
+        self, records: Records, epochs: str, rank: int | None, is_behind: Callable[[], bool]
+    ) -> None:
         self._records, self._epochs, self._rank = records, epochs, rank
+        self._is_behind, self._have_gathered = is_behind, False
+        self._fleet = f"workers with own batches in epochs {epochs}"
 
-    def enter(self) -> None:
-        if self._rank is not None:
-            self._records.put_once(self._record(self._rank), 0)
+    def enter(self, workers: int, finished: int) -> None:
+        if self._rank is None:
+            return
+        records, record = self._records, self._record(self._rank)
+        is_uncounted = self._rank >= workers and records.get(record) is None
+        if is_uncounted and finished and records.get(self._fleet):
+            raise InvalidArgument(
+                f"the job has finished {finished} epochs of '{self._epochs}' without the batches "
+                f"of rank {self._rank}, which it did not know of. Give every Optimizer the number "
+                "of ranks as workers=, and these epochs a new name to train them again"
+            )
+        records.put_once(record, 0)
 
-    def count(self, workers: int) -> int:
-        """How many of so many ranks have ever entered."""
-        return len(self._records.get_each([self._record(it) for it in range(workers)]))
+    def gather(
+        self, workers: int, loop_end: int | None, meet: Callable[[Callable[[], Needs]], None]
+    ) -> None:
+        """Waits until so many are in the epochs, but for ranks that have come to `loop_end`.
+
+        With None the loop may only score, so it is enough that they have ever been there.
+        """
+        records, began, has_looked = self._records, time.monotonic(), False
+        if self._have_gathered or (loop_end is None and records.get(self._fleet) == workers):
+            return
+
+        def due() -> list[int]:
+            reached = self._reached(range(workers))
+            return [it for it in range(workers) if reached.get(it, -1) < (loop_end or 0)]
+
+        def needs() -> Needs:
+            nonlocal has_looked
+            if self._is_over():
+                return {}
+            if has_looked:
+                self._require_hope(
+                    began,
+                    f"{workers} ranks to begin the epochs of '{self._epochs}', which need each "
+                    "rank's own batches. Start them all, or give Optimizer their number as "
+                    "workers=",
+                )
+            has_looked = True
+            return {"needed_seats": workers} if self._rank is None else {"needed_ranks": due()}
+
+        def have_come() -> bool:
+            meet(needs)
+            if self._rank is None or loop_end is None or self._is_over():
+                return True
+            # A rank of the last launch has its seat until the job gives it up.
+            return all(Seat(records, it).is_taken() for it in due())
+
+        if workers > 1:
+            records.wait_until(have_come, f"all ranks to come to '{self._epochs}'", records.timeout)
+        if not self._is_over():
+            records.put(self._fleet, workers)
+            self._have_gathered = loop_end is not None
 
     def come_to(self, number: int, needed: Collection[int]) -> None:
         """A rank that a stop has sent here may have work left, for the next launch."""
-        if self._rank is not None and self._rank in needed and not self._records.worker.stopped:
-            self._records.put(self._record(self._rank), number)
+        if self._rank is None or self._rank not in needed or self._records.worker.stopped:
+            return
+        if (self._records.get(record := self._record(self._rank)) or 0) < number:
+            self._records.put(record, number)
 
-    def missing(self, number: int, needed: Collection[int]) -> list[int]:
-        reached = self._records.get_each([self._record(it) for it in needed])
-        reached.setdefault(self._record(0), 0)  # Every job with ranks has that one.
-        return [it for it in needed if reached.get(self._record(it), number) < number]
+    def needs_at(self, number: int, needed: Collection[int], owners: int) -> Callable[[], Needs]:
+        """Of workers with batches of their own and no ranks, only their number is known."""
+        records, seen_at, has_looked = self._records, time.monotonic(), False
 
-    def await_entry(self, needed: int, workers: int) -> None:
-        what = (
-            f"{needed} ranks to begin the epochs of '{self._epochs}', which need each rank's own "
-            "batches. Start them all, or give Optimizer their number as workers="
-        )
-        self._wait(lambda: self.count(workers) >= needed, what)
+        def needs() -> Needs:
+            nonlocal seen_at, has_looked
+            if self._rank is None:
+                return {} if owners < 2 or self._is_over() else {"needed_seats": owners}
+            reached = self._reached(needed)
+            missing = [it for it in needed if reached.get(it, 0) < number]
+            if not missing or self._is_over():
+                return {}
+            if (
+                not has_looked
+                or records.timeout is not None
+                or Seat(records, missing[0]).is_taken()
+            ):
+                seen_at, has_looked = time.monotonic(), True
+            else:
+                self._require_hope(
+                    seen_at,
+                    f"rank {missing[0]} to come back to the epochs of '{self._epochs}', which need "
+                    "each rank's own batches and rank 0's verdict. Start it again",
+                )
+            return {"needed_ranks": missing}
 
-    def await_return(self, number: int, ranks: Collection[int]) -> None:
-        records, worker = self._records, self._records.worker
-        what = (
-            f"rank {', '.join(map(str, ranks))} to come back to the epochs of '{self._epochs}', "
-            "which need each rank's own batches and rank 0's verdict. Start it again"
-        )
-        with worker.paused(records.timeout):
-            self._wait(lambda: worker.stopped or not self.missing(number, ranks), what)
+        return needs
 
-    def _wait(self, is_done: Callable[[], bool], what: str) -> None:
-        timeout = self._records.timeout
-        self._records.wait_until(
-            is_done, what, _SECONDS_FOR_A_RESTART if timeout is None else timeout
-        )
+    def _is_over(self) -> bool:
+        return self._records.worker.stopped or self._is_behind()
+
+    def _reached(self, ranks: Collection[int]) -> dict[int, int]:
+        """Of those that have ever entered."""
+        found = self._records.get_each([self._record(it) for it in ranks]) if ranks else {}
+        return {it: found[self._record(it)] for it in ranks if self._record(it) in found}
+
+    def _require_hope(self, since: float, what: str) -> None:
+        if self._records.worker.rolled_back_at > self._records.since:
+            raise self._records.rolled_back("what this script has done")
+        if self._records.timeout is None and time.monotonic() - since > _SECONDS_FOR_A_RESTART:
+            raise Unavailable(f"gave up waiting for {what}")
 
     def _record(self, rank: int) -> str:
         return f"rank {rank} in epochs {self._epochs}"

@@ -14,11 +14,12 @@ from paceline._conditions import declaring_since
 from paceline._errors import Error, InvalidArgument
 from paceline.torch.model.layout import Layout
 from paceline.torch.model.mirror import Mirror
-from paceline.torch.state import upgrade
+from paceline.torch.state import collectives, upgrade
 from paceline.torch.state.editor import Editor
 from paceline.torch.state.epoch_loop import EpochLoop, Turns, nested, patiently
 from paceline.torch.state.epochs import Epochs
-from paceline.torch.state.meeting import Meeting, Place, Stage
+from paceline.torch.state.meeting import Meeting
+from paceline.torch.state.place import Place, Stage
 from paceline.torch.state.progress import Data, Progress
 from paceline.torch.state.rank import Seat, rank_of
 from paceline.torch.state.records import LAST_EDIT, START, Entries, Records
@@ -65,13 +66,15 @@ class Course:
         connect: Callable[[], Mirror],
         rank: int | None,
         name: str,
+        workers: int = 1,
     ) -> Mirror:
         records, worker = self._records, self._worker
         self._rank = rank = rank_of(rank)
+        self._workers = workers
         declare = partial(self._declare, declare)
         self._start = Start(records, self._layout, declare, rank, name, self._loaded())
         self._seat = Seat(records, rank)
-        self._meeting = meeting = Meeting(worker)
+        self._meeting = meeting = Meeting(records, rank)
         self._seat.keep()
         made = _optimizers_made.get(worker, 0)
         try:
@@ -89,6 +92,8 @@ class Course:
         meeting.announce(Stage.READY)
         self._rollbacks.note_record("its start", START)
         self._progress = Progress(records, mirror, meeting, self._rollbacks)
+        collectives.watch(worker, self._progress.release_others)
+        worker._before_barrier = weakref.WeakMethod(self._progress.release_others)
         self._editor = Editor(
             records, mirror, meeting, self._rollbacks, self._progress, self._start
         )
@@ -131,23 +136,25 @@ class Course:
     ) -> None:
         if self._mirror.is_editing:
             raise InvalidArgument("a loop cannot begin within editing(): end that block first")
-        self._mirror.begin_loop()
         data = Data(pass_name, over_files)
+        if not (is_new := not self._progress.is_taken_up(data)):
+            self._progress.take_up(data)
+        self._mirror.begin_loop()
         with self._records.within(timeout):
-            if is_new := not self._progress.is_taken_up(data):
+            if is_new:
                 self._progress.leave_loop()
             self._rollbacks.follow()
             self._seat.keep()
             if is_new and self._epochs is not None:
                 if pass_name is None:
-                    self._epochs.await_ranks(workers)
+                    self._meeting.await_fleet(workers)
                 self._mirror.freshen()
                 self._epochs.begin_loop(self._mirror.pin or self._records.snapshot())
             if self._epochs is None:
                 loop = None if pass_name is None else f"pass {pass_name}"
                 self._editor.sequels.begin(loop, lambda: self._editor.is_finished(data))
             if is_new:
-                self._progress.begin_loop(data)
+                self._progress.begin_loop(data, workers)
                 self._editor.count_from(data)
 
     def recall_own_loop(self, workers: int, timeout: float | None) -> int | None:
@@ -193,7 +200,7 @@ class Course:
             del self._endings[name]
 
     def note_gradient(self) -> None:
-        self._progress.has_gradient = True
+        self._progress.note_gradient()
         if self._epochs is not None:
             self._epochs.require_same_rates()
             self._epochs.own_loops.note_gradient()
@@ -205,6 +212,7 @@ class Course:
     def note_loop_closed(self) -> None:
         if self._epochs is not None:
             self._epochs.note_loop_closed()
+        self._progress.note_left()
 
     def await_others_batches(self, timeout: float | None) -> None:
         """Once this worker's have run out."""
@@ -306,8 +314,9 @@ class Course:
         self._progress.leave_loop()
         self._rollbacks.follow()
         if self._progress.has_own_batches:
-            self._meeting.await_others(Stage.READY, self._records.timeout)
+            self._meeting.await_others(Stage.READY)
         epochs.begin(count)
+        epochs.attendance.enter(self._workers, epochs.epoch)
         is_over = epochs.epoch >= count or epochs.is_ended
         self._editor.sequels.begin(f"epochs {epochs.name}", lambda: is_over)
         self._endings.pop(epochs.name, None)
@@ -320,7 +329,6 @@ class Course:
         # An edit saves the state, so it waits for whoever may be validating for all.
         self._meeting.resting = Stage.READY if self._rank else Stage.JUDGING
         self._begin_epoch(epochs)
-        epochs.attendance.enter()
 
     def _begin_epoch(self, epochs: Epochs) -> None:
         finished = epochs.epoch
@@ -336,13 +344,14 @@ class Course:
         self._close_loop()
         self._progress.leave_loop()
         self._rollbacks.follow()
+        self._progress.require_only_scored()
         epochs.propose_for_end()
 
     def _end_epoch(self, epochs: Epochs) -> None:
         meeting, mirror = self._meeting, self._mirror
         meeting.place = Place(meeting.place.origin, epochs.epoch + 1)
         if not epochs.is_behind():
-            meeting.await_others(Stage.BUSY, self._records.timeout)
+            meeting.await_others(Stage.BUSY)
         if self._worker.stopped and not epochs.is_behind():
             epochs.hear_end()  # The epoch may be cut short, so a restart goes on in it.
         else:

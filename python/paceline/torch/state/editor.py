@@ -10,7 +10,8 @@ from paceline.torch.state import upgrade
 from paceline.torch.state.edit_place import EditPlace
 from paceline.torch.state.edits import Gap, NamedEdit, pin_of
 from paceline.torch.state.epochs import Epochs
-from paceline.torch.state.meeting import Meeting, Stage
+from paceline.torch.state.meeting import Meeting
+from paceline.torch.state.place import Stage
 from paceline.torch.state.progress import Data, Progress
 from paceline.torch.state.records import LAST_EDIT, Records
 from paceline.torch.state.repeatable import RepeatableEdit
@@ -173,6 +174,8 @@ class Editor:
         if epochs is not None:
             edit.require(not epochs.is_behind(), f"have finished epoch '{label}'")
             epochs.propose_for_edit()
+        self._meeting.announce(Stage.AT_EDIT)
+        self._meeting.await_those_behind(edit.is_made)
         self._meeting.await_others(Stage.AT_EDIT)
         edit.require_in_time()
 

@@ -3,7 +3,6 @@
 import itertools
 import logging
 import math
-import os
 from collections.abc import Callable, Iterator
 
 from paceline._conditions import Atom
@@ -11,7 +10,7 @@ from paceline._errors import InvalidArgument
 from paceline._kept import Reader
 from paceline.torch.model.encoding import encode
 from paceline.torch.state import upgrade
-from paceline.torch.state.attendance import Attendance
+from paceline.torch.state.attendance import Attendance, Needs
 from paceline.torch.state.own_loops import OwnLoops
 from paceline.torch.state.proposal import Proposal
 from paceline.torch.state.records import Entries, Records
@@ -32,8 +31,8 @@ class Epochs:
         self.has_heard_end = False  # Of an epoch in which the job was stopped.
         self.is_ended = False  # Early, and for good.
         self.is_of_earlier_release = False  # That has finished the epochs before this one.
-        self.attendance, self._have_ranks_come = Attendance(records, name, rank), False
-        self._owners = 0  # The ranks that have batches of their own in this epoch.
+        self.attendance = Attendance(records, name, rank, self.is_behind)
+        self.owners = 0  # The ranks that have batches of their own in this epoch.
         self.own_loops = OwnLoops(records, name, rank, state, self.is_behind)
         self._was_under_way = False  # Its first loop had begun when this script came.
         self._loops = self._edits = 0  # That the script has come to in this epoch.
@@ -69,6 +68,7 @@ class Epochs:
             self.epoch, self._state.agreed = old, self._state.agreed | self._state.changes()
         else:
             self.begin_next()
+        self._state.begin_comparing()
         self._due = dict(self._edits_in_job())
         self._was_under_way = self.epoch < count and _JUDGED in self._for_loop().entries()
         if self.epoch:
@@ -76,29 +76,26 @@ class Epochs:
                 "the job has finished %d of the %d epochs of '%s'", self.epoch, count, self.name
             )
 
-    def meet(self, number: int, barrier: Callable[[], None]) -> None:
-        """Also waits for a dead rank that has batches of its own, or may decide for all."""
-        may_decide = bool(self._state.values or self._state.rates.schedulers())
-        if self._rank is None or not (needed := range(max(self._owners, may_decide))):
-            barrier()
-            return
+    def come_to(self, number: int) -> Callable[[], Needs]:
+        """A meeting also waits for a dead rank that has own batches, or may decide for all."""
+        state = self._state
+        may_decide = bool(state.values or state.rates.schedulers())
+        needs_rank_0 = may_decide and (self._rank == 0 or not state.decides_by_itself())
+        needed = range(0 if self._rank is None else max(self.owners, needs_rank_0))
         self.attendance.come_to(number, needed)
-        barrier()
-        if (missing := self.attendance.missing(number, needed)) and not self.is_behind():
-            self.attendance.await_return(number, missing)
-            barrier()  # It calls back the ranks that were parked meanwhile.
+        return self.attendance.needs_at(number, needed, self.owners)
 
-    def await_ranks(self, workers: int) -> None:
-        """Before own batches. The share of a rank that came after the epoch would be left out."""
-        records, self._owners = self._records, workers
-        needed = min(workers, int(os.environ.get("WORLD_SIZE") or records.worker.min_workers))
-        if self._rank is not None and needed > 1 and not self._have_ranks_come:
-            self.attendance.await_entry(needed, workers)
-        self._have_ranks_come = True
+    def note_trained(self, loop: int) -> None:
+        """Of a loop over own batches, after an epoch's first."""
+        self._records.put(self._loop_record(loop), self.epoch)
+
+    def is_trained(self, loop: int) -> bool:
+        """Whether some worker has had a gradient in that loop of this epoch."""
+        return bool(self._records.get(self._loop_record(loop)) == self.epoch)
 
     def begin_next(self) -> None:
         self.epoch, self._loops, self._edits, self._due = self.load(), 0, 0, {}
-        self._owners, self._was_under_way = 0, False
+        self.owners, self._was_under_way = 0, False
 
     def load(self) -> int:
         """Gives the script the state after the job's last finished epoch, and their number."""
@@ -259,6 +256,9 @@ class Epochs:
     def _for_loop(self) -> Proposal:
         record = f"changes before loop {self._loops} of {self._record}"
         return Proposal(self._records, record, self.label)
+
+    def _loop_record(self, loop: int) -> str:
+        return f"own loop {loop} of {self._record}"
 
     def _end_record(self) -> str:
         return f"end of {self._record}"

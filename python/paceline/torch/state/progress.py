@@ -1,11 +1,13 @@
 """How far a script has come through its loops."""
 
+from contextlib import suppress
 from typing import NamedTuple
 
 from paceline._errors import InvalidArgument
 from paceline.torch.model.mirror import Mirror
 from paceline.torch.state.edits import Gap
-from paceline.torch.state.meeting import Meeting, Place, Stage
+from paceline.torch.state.meeting import Meeting
+from paceline.torch.state.place import MOST_LOOPS, Place, Stage
 from paceline.torch.state.records import Claim, Records
 from paceline.torch.state.rollbacks import Rollbacks
 
@@ -15,6 +17,10 @@ class Data(NamedTuple):
 
     name: str | None  # Of its pass. None for batches of the script's own.
     is_over_files: bool = False  # Such a pass may get more, so it is never finished for good.
+
+
+def _stage_in(data: Data) -> Stage:
+    return Stage.BUSY if data.name is None else Stage.RAN_OUT
 
 
 class Progress:
@@ -35,6 +41,10 @@ class Progress:
         self.edit_under_way = Claim(records, "of an edit under way")
         self._data: Data | None = None  # Of the latest loop.
         self._finished_pass: str | None = None  # If that loop has come to its end for good.
+        # An epoch's later loops over own batches that have had no gradient so far. A rank may be
+        # alone in such a loop, so it keeps its place.
+        self._scoring = 0
+        self._workers = 1  # That have batches of their own, if this one has.
 
     @property
     def is_resumable(self) -> bool:
@@ -53,6 +63,7 @@ class Progress:
     def count_from(self, place: Place, stage: Stage) -> None:
         self._meeting.go_to(place, stage)
         self.has_own_batches, self._data, self._finished_pass = False, None, None
+        self._scoring, self._mirror.before_next_version = 0, None
 
     def is_taken_up(self, data: Data) -> bool:
         """Whether it goes on with the loop that it has left: by its pass, or from a cursor."""
@@ -60,27 +71,103 @@ class Progress:
         goes_back = worker._bookmark.is_used and worker.rolled_back_at > self._records.since
         return self.is_open and data == self._data and (data.name is not None or goes_back)
 
-    def begin_loop(self, data: Data) -> None:
+    def begin_loop(self, data: Data, workers: int) -> None:
         if self.epoch is not None and data.name is not None and not data.is_over_files:
             self._allow_finished(data.name, self.epoch)
         if data.name is None and not self.has_own_batches:
             self.edit_under_way.await_release()
-        self.gap().close(self._records)
-        place = self._meeting.place
-        # Nobody waits for the others at the end of own batches, so one may still be in those.
-        if data.name is not None and not (self.epoch or self.has_own_batches):
-            place = Place(f"pass {data.name}")
-        self._meeting.go_to(place._replace(loops=place.loops + 1, edits=0), Stage.BUSY)
-        self.has_own_batches |= data.name is None
+        self._workers = workers
+        if self.epoch and data.name is None and self._meeting.place.loops:
+            self._scoring += 1
+            self._meeting.announce(Stage.JUDGING)
+        else:
+            self._count_loops(1, data)
         self.has_gradient = False
         self.is_open, self.steps, self._data, self._finished_pass = True, 0, data, None
 
+    def take_up(self, data: Data) -> None:
+        self._mirror.before_next_version = None
+        if self.epoch and not self._scoring:
+            self._meeting.announce(_stage_in(data))
+
+    def note_gradient(self) -> None:
+        if self._scoring and (epochs := self._meeting.epochs) is not None:
+            epochs.note_trained(self._meeting.place.loops + self._scoring)
+            self._count_loops(self._scoring, Data(None))
+        self.has_gradient = True
+
+    def _count_loops(self, count: int, data: Data) -> None:
+        self.gap().close(self._records)
+        meeting, place = self._meeting, self._meeting.place
+        # Nobody waits for the others at the end of own batches, so one may still be in those.
+        if data.name is not None and not (self.epoch or self.has_own_batches):
+            place = Place(f"pass {data.name}")
+        meeting.go_to(place._replace(loops=place.loops + count, edits=0), _stage_in(data))
+        self.has_own_batches |= data.name is None
+        self._scoring = 0
+        if data.name is None and meeting.epochs is not None:
+            meeting.epochs.owners = self._workers
+
     def await_others_batches(self) -> None:
         """A rank with fewer would judge weights, and count a schedule, without their last steps."""
-        records, data = self._records, self._data
-        has_only_scored = self.steps and not self.has_gradient  # It may be alone in such a loop.
-        if self.epoch and data is not None and data.name is None and not has_only_scored:
-            self._meeting.await_others(Stage.JUDGING, records.timeout)
+        meeting, data = self._meeting, self._data
+        if meeting.epochs is None or data is None or data.name is not None:
+            return
+        if self._scoring:
+            if self.steps and not meeting.epochs.is_trained(meeting.place.loops + self._scoring):
+                return
+            self._count_loops(self._scoring, data)
+        # If it has only scored, others that wait for it elsewhere have no part in this loop.
+        with suppress(*[InvalidArgument] * bool(self.steps and not self.has_gradient)):
+            meeting.await_others(Stage.RAN_OUT)
+
+    def require_only_scored(self) -> None:
+        """At an epoch's end, of the loops that this rank has not waited in."""
+        meeting, place = self._meeting, self._meeting.place
+        if not self._scoring or (epochs := meeting.epochs) is None or epochs.is_behind():
+            return
+        try:
+            meeting.place = place._replace(loops=MOST_LOOPS)
+            meeting.await_others(Stage.BUSY, needs=dict)
+        finally:
+            meeting.place = place
+        if any(epochs.is_trained(place.loops + 1 + it) for it in range(self._scoring)):
+            raise InvalidArgument(
+                "this rank has skipped every batch of a loop in which others have trained, and has "
+                "gone on before their steps. Give it no batches there, as in optimizer.steps([])"
+            )
+
+    def note_left(self) -> None:
+        """A `break` looks like an error here, so the others hear of it once the script goes on."""
+
+        def await_others() -> None:
+            records, ticket = self._records, self._mirror.ticket
+            if records.worker.rolled_back_at > records.since:
+                return
+            if ticket is not None and self._has_lost_its_last_step():
+                self._mirror.ticket = None
+                ticket.wait()  # It raises, before anybody validates without that step.
+            with records.within(self._mirror.timeout):
+                is_own = self._data == Data(None)
+                self._meeting.await_others(Stage.RAN_OUT if is_own else Stage.JUDGING)
+
+        if self.is_open and self.epoch and not self._scoring:
+            self._mirror.outdate(await_others)
+
+    def release_others(self, is_last_chance: bool = False) -> bool:
+        """As the script waits for them in a way of its own. False if it is too soon to tell."""
+        ticket = self._mirror.ticket
+        if self._mirror.before_next_version is None or self._has_lost_its_last_step():
+            return True
+        if ticket is not None and ticket._fate() == "pending" and not is_last_chance:
+            return False
+        self._meeting.announce(Stage.JUDGING)
+        return True
+
+    def _has_lost_its_last_step(self) -> bool:
+        """A pass would hand its batch out again."""
+        ticket, is_own = self._mirror.ticket, self._data == Data(None)
+        return is_own and ticket is not None and ticket._fate() == "dropped"
 
     def end_loop(self) -> None:
         """Its batches have run out. The model then stands at a version that has all its steps."""
@@ -101,6 +188,7 @@ class Progress:
         """Of one that the script has left early, and that has been closed."""
         if self.is_open:
             self._mirror.freshen()
+            self._mirror.before_next_version = None
             self._rollbacks.note_steps()
             self.is_open = self.is_replay = False
 

@@ -21,7 +21,11 @@ class Seat:
     """A rank is one connected worker's."""
 
     def __init__(self, records: Records, rank: int | None) -> None:
-        self._rank, self._claim = rank, Claim(records, f"rank {rank}")
+        self._records, self._rank, self._claim = records, rank, Claim(records, f"rank {rank}")
+
+    def is_taken(self) -> bool:
+        holder = self._records.get(self._claim.record)
+        return holder is not None and self._records.is_connected(holder)
 
     def keep(self) -> None:
         """Again before each loop, since a worker that was taken for dead may have a successor."""

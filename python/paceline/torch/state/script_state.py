@@ -12,6 +12,7 @@ from paceline.torch.model.encoding import decode, encode, require_readable
 from paceline.torch.state.records import Entries
 
 STATE, RATES, _TRAINED = "state/", "rates/", "requires_grad/"
+_OF_THE_OPTIMIZER = {RATES + "rates", RATES + "clip_norm"}  # Every script has these.
 
 
 class Rates(Protocol):
@@ -36,8 +37,18 @@ class ScriptState:
         self.values, self.rates, self._model = state, rates, model
         self._flags = {name: it.requires_grad for name, it in model.named_parameters()}
         self.agreed: Entries = {}  # What all workers had when they last met.
+        self.begin_comparing()
         self.agreed = self.changes()
         self._given = list(state.values())
+
+    def begin_comparing(self) -> None:
+        self._ever_changed: set[str] = set()
+        self._has_agreed = self._was_overruled = False
+
+    def decides_by_itself(self) -> bool:
+        """Whether this worker changes every entry, and has always come to the job's values."""
+        entries = {it for it in self.agreed if it.startswith((STATE, RATES))} - _OF_THE_OPTIMIZER
+        return self._has_agreed and not self._was_overruled and entries <= self._ever_changed
 
     def changes(self) -> Entries:
         now = self._entries()
@@ -49,17 +60,19 @@ class ScriptState:
         changes = {key: it for key, it in now.items() if it != self.agreed.get(key)}
         for key, data in changes.items():
             require_readable(f"{key.removeprefix(STATE)!r} in the state of epochs()", data)
+        self._ever_changed |= changes.keys()
         return changes
 
     def agree_on(self, entries: Mapping[str, bytes]) -> None:
         """Drops this worker's changes. What the job lacks is as it was before them."""
         self.agreed = self.agreed | dict(entries)
         self.load(self.agreed)
-        self.agreed = self._entries()
+        self.agreed, self._has_agreed = self._entries(), True
 
     def load(self, entries: Mapping[str, bytes]) -> None:
         own = self._entries()
         news = {key: it for key, it in entries.items() if it != own.get(key)}
+        self._was_overruled |= bool(news)
         for key, data in news.items():
             if key.startswith(STATE):
                 self._set(key.removeprefix(STATE), data)

@@ -1,0 +1,91 @@
+"""Shows the job a rank that is blocked in a collective, as one that stays at a barrier.
+
+The job then refuses a meeting's wait for that rank, if the rank waits for the same worker.
+"""
+
+import sys
+import threading
+import time
+import weakref
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+import torch.distributed as dist
+
+import paceline
+from paceline import _seats
+from paceline._errors import Error
+
+_BARRIER = _seats.PREFIX + "collectives of torch.distributed"
+_SECONDS_BETWEEN_LOOKS = 0.5
+_WORDS = ("barrier", "reduce", "gather", "scatter", "broadcast", "all_to_all")
+
+
+def has_peers() -> bool:
+    return dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1
+
+
+def count_of(group: Any) -> int:
+    try:
+        return int(group._get_sequence_number_for_group())
+    except RuntimeError:  # Its backend does not count them.
+        return 0
+
+
+def show(worker: paceline.Worker) -> None:
+    """How many this rank has begun."""
+    if has_peers():
+        _seats.take(worker, _BARRIER, count_of(dist.group.WORLD))
+
+
+def hide(worker: paceline.Worker) -> None:
+    _seats.leave(worker, _BARRIER)
+
+
+def watch(worker: paceline.Worker, on_block: Callable[[], bool]) -> None:
+    """Watches the calling thread, for as long as the object of the method `on_block` lives.
+
+    That is called while the thread is blocked, and gives False if the rank may yet move by itself.
+    """
+    if has_peers():
+        given = weakref.ref(worker), weakref.WeakMethod(on_block), threading.get_ident()
+        threading.Thread(target=_Watch(*given).run, name="paceline", daemon=True).start()
+
+
+class _Watch:
+    def __init__(
+        self,
+        worker: Callable[[], paceline.Worker | None],
+        on_block: Callable[[], Callable[[], bool] | None],
+        thread: int,
+    ) -> None:
+        self._worker, self._on_block, self._thread = worker, on_block, thread
+        self._blocked_in: int | None = None
+        self._is_shown = False
+
+    def run(self) -> None:
+        with suppress(Error):  # The worker has closed.
+            while self._look():
+                time.sleep(_SECONDS_BETWEEN_LOOKS)
+
+    def _look(self) -> bool:
+        if (worker := self._worker()) is None or (on_block := self._on_block()) is None:
+            return False
+        before, self._blocked_in = self._blocked_in, self._collective()
+        if before is not None and before == self._blocked_in and on_block():
+            _seats.take(worker, _BARRIER, before, stays=True)
+            self._is_shown = True
+        elif self._is_shown:
+            hide(worker)
+            self._is_shown = False
+        return True
+
+    def _collective(self) -> int | None:
+        """The number of the one among all ranks that the thread is in."""
+        frame, world = sys._current_frames().get(self._thread), dist.group.WORLD
+        if frame is None or world is None or frame.f_globals is not vars(dist.distributed_c10d):
+            return None
+        if not any(word in frame.f_code.co_name for word in _WORDS):
+            return None
+        return count_of(world) if frame.f_locals.get("group") in (None, world) else None
