@@ -49,7 +49,7 @@ def main():
     )
     if not CONTROL:
         with contextlib.suppress(FileNotFoundError):  # It may end first.
-            while not any(it.stat().st_size > 2e6 for it in JOB.parent.glob("first*/shard*")):
+            while not any(it.stat().st_size > 2e6 for it in JOB.parent.glob("first*/*/shard*")):
                 need(not first.poll(), "the checkpoint is under way")
         first.send_signal(signal.SIGINT)
     need(first.wait() in (0, -signal.SIGINT), "the first checkpoint's end")

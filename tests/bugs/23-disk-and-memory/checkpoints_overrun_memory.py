@@ -63,7 +63,7 @@ def main():
     for number in range(1 if CONTROL else 3):
         out = JOB.parent / f"saved{number}"
         copy = subprocess.Popen(["paceline", "checkpoint", out, "--job", JOB])
-        while not any(it.stat().st_size > 2e6 for it in JOB.parent.glob(f"{out.name}*/shard*")):
+        while not any(it.stat().st_size > 2e6 for it in JOB.parent.glob(f"{out.name}*/*/shard*")):
             need(copy.poll() is None, "the checkpoint is under way")
         copy.send_signal(signal.SIGSTOP)  # Its destination is slow.
         copies.append(copy)
