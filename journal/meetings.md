@@ -28,6 +28,11 @@ The ledger's size is bounded, so a worker has 64 seats for its script. A script 
 
 The ledger also shows two workers that stay at different barriers for each other. Both calls then raise.
 
+## The adapter
+
+A meeting is one wait for one seat, whose terms name the ranks that it needs. The records `rank N in epochs NAME` stay, and only grow. They say that a rank's work up to a place is
+in the weights, which must outlast its process and go back with a rollback, as a seat must not. They only take a rank off the list of those needed.
+
 ## Stops
 
 The ledger counts stops, and notes the last member that the latest one reaches. A worker is stopped if a stop that it has not cleared reaches its first membership. The client had kept

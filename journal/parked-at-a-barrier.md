@@ -1,5 +1,7 @@
 # A rank that is parked at a barrier rejoins before it opens
 
+Since 0.9.0 [the ledger does this](meetings.md), and calls dead ranks back too.
+
 ## The problem
 
 In lockstep, a rank with fewer batches waits at a barrier, paused. It must be parked there, or the others could not take their last

@@ -10,4 +10,4 @@
 
 **Test.** The script of this name, and `tests/python/test_torch_edits.py`.
 
-**Since 0.8.0.** Right with a name. The script has gone, and [a table](../adapter-bugs-state.md) names its test.
+**Since 0.9.0.** It hung again in 0.8.0, which had deleted the script. Now [a loop that only scores takes no place](rank_0s_scoring_loop_deadlocks_epochs.md), and the script is back, with a name for its edit.
