@@ -55,6 +55,10 @@ constexpr uint32_t kRulesWithStoppedMembers = 9;
 constexpr uint32_t kRulesWithAuthors = 9;
 // The ledger knows how far a dead member came, even once its record is gone.
 constexpr uint32_t kRulesWithEndedMembers = 9;
+// A round of several previewed waves moves the weights as their updates would, one after another.
+constexpr uint32_t kRulesWithWavesInTurn = 9;
+// A step that asks for more items of its pass is never asked for a listing.
+constexpr uint32_t kRulesWithPlainExtensions = 9;
 constexpr uint32_t kRules = 9;
 
 }  // namespace paceline
