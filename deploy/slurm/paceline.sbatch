@@ -16,6 +16,8 @@
 #SBATCH --no-kill
 #SBATCH --signal=B:USR1@300
 set -euo pipefail
+trap '' USR2 # It is for the tasks, but `scancel --full` sends it here too.
+export SLURM_EXPORT_ENV=ALL # After `sbatch --export=LIST`, `srun` would pass on only that list.
 (($# >= 2)) || { echo "usage: sbatch [OPTION]... paceline.sbatch FOLDER COMMAND..." >&2 && exit 2; }
 
 refuse() { echo "$*" >&2 && exit 2; }
@@ -73,10 +75,18 @@ if [[ -e $unsaved ]]; then
   rm "$unsaved"
 fi
 
+# Allocations may share a node, so each takes 200 ports of which no node listens on any.
+listening=$(srun "${on_each_node[@]}" sh -c 'cat /proc/net/tcp*' | awk '$4 == "0A" { sub(/.*:/, "", $2); print $2 }')
+declare -A taken=()
+for port in $listening; do taken[$((16#$port / 200 * 200))]=1; done
+for ((turn = 0; turn < 100; turn++)); do
+  first_port=$((10000 + (SLURM_JOB_ID + turn) % 100 * 200))
+  [[ ${taken[$first_port]:-} ]] || break
+done
+
 mkdir -p "$run"
 scontrol show hostnames "$SLURM_JOB_NODELIST" >"$run/hosts"
-declare -A options=([--shards]=$nodes [--replicas]=$((nodes < 3 ? 1 : 3)) [--data-dir]=$data
-  [--first-port]=$((10000 + SLURM_JOB_ID % 100 * 200))) # Allocations may share a node.
+declare -A options=([--shards]=$nodes [--replicas]=$((nodes < 3 ? 1 : 3)) [--data-dir]=$data [--first-port]=$first_port)
 read -ra init <<<"$more"
 for name in "${!options[@]}"; do
   [[ " ${init[*]} " == *" $name"[\ =]* ]] || init+=("$name" "${options[$name]}")
@@ -116,7 +126,7 @@ serve() {
 }
 # `scancel --full` signals this script's process group, which this `srun` must stay out of.
 setsid srun "${on_each_node[@]}" --whole --no-kill --kill-on-bad-exit=0 --wait=0 \
-  --output="$run/%N.log" bash -c "$(declare -f serve); serve \"\$@\"" serve "$verdict" "$data" "$durable" &
+  --output="${run//%/%%}/%N.log" bash -c "$(declare -f serve); serve \"\$@\"" serve "$verdict" "$data" "$durable" &
 servers=$!
 
 rescue="To save it, run 'paceline host --job $run/job --name NODE' on each, then 'paceline checkpoint $checkpoints --keep 3 --job $run/job'"

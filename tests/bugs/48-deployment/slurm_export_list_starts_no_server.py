@@ -11,7 +11,6 @@ Promise: O61 (slurm: it runs servers on every node, and the tasks find the job i
 Cause: deploy/slurm/paceline.sbatch: no `srun` has --export=ALL
 """
 
-# Open: broken promise.
 import os
 import re
 import subprocess

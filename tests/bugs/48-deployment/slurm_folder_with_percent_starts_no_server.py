@@ -12,7 +12,6 @@ Cause: deploy/slurm/paceline.sbatch: --output="$run/%N.log"; nor does it notice 
   `srun` has ended
 """
 
-# Open: broken promise.
 import os
 import re
 import subprocess

@@ -11,7 +11,6 @@ Promise: O66 (slurm: SIGUSR1 and SIGUSR2 are for your tasks, and the servers go 
 Cause: deploy/slurm/paceline.sbatch: only `serve` ignores USR2
 """
 
-# Open: broken promise.
 import os
 import re
 import subprocess

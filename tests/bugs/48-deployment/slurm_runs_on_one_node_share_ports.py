@@ -11,7 +11,6 @@ Cause: deploy/slurm/paceline.sbatch: --first-port is 10000 + SLURM_JOB_ID % 100 
   checks that the range is free
 """
 
-# Open: broken promise.
 import os
 import re
 import subprocess
