@@ -36,7 +36,8 @@ class Model(Closable[Catalog]):
         return self._held().find(name)
 
     def tables(self) -> dict[str, TableInfo]:
-        return list_tables(_native.Handle("model_tables", self._held().connection.pointer))
+        catalog = self._held()
+        return list_tables(_native.Handle("model_tables", catalog.connection.pointer))
 
     def read(self, queries: Queries) -> Read:
         """Reads as Step.read does. A key without a row gives its initial row, as in the job."""

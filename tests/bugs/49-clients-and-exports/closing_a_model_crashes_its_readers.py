@@ -13,7 +13,6 @@ Cause: python/paceline/_serving.py, Model.tables. It passes `self._held().connec
   paceline_model_tables walks it without the GIL.
 """
 
-# Open: crash.
 import subprocess
 import sys
 import tempfile
