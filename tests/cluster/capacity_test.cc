@@ -161,7 +161,11 @@ class ExpiringCapacity : public Capacity {
     std::vector<uint64_t> keys(kBatch);
     std::iota(keys.begin(), keys.end(), batch * kBatch);
     try {
-      worker.begin(60s).push({{table, keys, std::vector<float>(kBatch * kDim, 1)}}).wait(60s);
+      Step step = worker.begin(60s);
+      // Until the step before is applied, its rows are only estimated, and may cost this one its
+      // room.
+      step.read({{table, std::vector{keys[0]}}}, {.timeout = 60s});
+      step.push({{table, keys, std::vector<float>(kBatch * kDim, 1)}}).wait(60s);
       return true;
     } catch (const PushRefused&) {
       return false;
