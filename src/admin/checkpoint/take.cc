@@ -124,6 +124,7 @@ class ShardCopy {
     job.Send(source_, std::move(message));
   }
 
+  const std::string& source() const { return source_.name(); }
   // Set once the file is whole.
   std::optional<uint64_t> checksum() const { return checksum_; }
   pb::LedgerState Ledger() const { return Parse<pb::ImageHeader>(header_).ledger(); }
@@ -200,12 +201,17 @@ pb::CheckpointIndex PinAndCopy(Operator& job, const JobAccess& access, const Che
     }
   };
 
-  const Answers answers = SurveyReplicas(job, placement);
+  Answers answers = SurveyReplicas(job, placement);
   std::vector<ShardCopy> copies;
   for (const pb::Placement::Shard& replicas : placement.shards()) {
     const ShardIndex shard{static_cast<uint32_t>(copies.size()), job.shards()};
-    copies.emplace_back(job, SourcesOf(replicas, answers, drops), version,
-                        OpenShardFile(out.draft(), shard));
+    const std::vector<pb::Node> sources = SourcesOf(replicas, answers, drops);
+    copies.emplace_back(job, sources, version, OpenShardFile(out.draft(), shard));
+    if (copies.back().source() == sources.front().name()) continue;
+    // A hung disk holds up replicas of many shards. The healthy ones have the version by now.
+    for (const ShardCopy& copy : copies) copy.Remind(job);
+    answers = SurveyReplicas(job, placement);
+    std::erase_if(answers, [&](const auto& answer) { return answer.second.version() < version; });
   }
   pb::CheckpointIndex index;
   index.set_job_id(LoadJob(access.path).credentials.job_id);

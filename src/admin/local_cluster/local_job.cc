@@ -92,6 +92,11 @@ Layout ClusterShape::ApplyTo(Job& job, Layout layout) const {
 }
 
 Job MakeLocalJob(const fs::path& folder, const ClusterShape& shape) {
+  // Until the job file is there, this says that the other files are ours, and of no job yet.
+  const fs::path unfinished = folder / "job.unfinished";
+  if (exists(unfinished) && !exists(folder / "data")) {
+    for (const char* left : {"secret", kEtcdTlsFolder}) remove_all(folder / left);
+  }
   for (const char* taken : {"data", "secret", kEtcdTlsFolder}) {
     if (!exists(folder / taken)) continue;
     throw InvalidArgument(fmt::format("{} holds no job, but its '{}' is in the way of a new one",
@@ -103,8 +108,10 @@ Job MakeLocalJob(const fs::path& folder, const ClusterShape& shape) {
   AddNodes(shape.ApplyTo(job), job);
   if (shape.edit) shape.edit(job);
   CheckJob(job);
+  WritePrivateFile(unfinished, "");
   SecureEtcd(job);
   SaveJob(job);
+  remove(unfinished);
   return job;
 }
 
