@@ -2,7 +2,7 @@
 
 **Found by** reading the adapter's code.
 
-**How it showed.** A daily edit under yesterday's name is discarded before own batches. A repeatable edit at a script's top is made again by a restart between two passes. One after a stopped pass comes in that pass's middle.
+**How it showed.** A daily edit under yesterday's name is discarded before own batches or a pass over files. A repeatable edit at a script's top is made again by a restart between two passes. One after a stopped pass comes in that pass's middle.
 
 **Cause.** In each case two scripts that mean different things make the same calls: a restart and a new day, or a last clamp before an export and an epoch's normalisation.
 

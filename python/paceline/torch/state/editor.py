@@ -49,14 +49,8 @@ class Editor:
         """As that loop begins, or with None as an epoch begins or the epochs end."""
         self._unended, self._named, self._repeated = loop, None, 0
 
-    def before_steps(self) -> None:
-        if self._unended is not None and self._unended.is_over_files:
-            self.sequels.before_new_files()
-
     def end_loop(self) -> None:
-        if self._unended is not None and not self._records.worker.stopped:
-            if self._unended.is_over_files:
-                self.sequels.end_files()
+        if not self._records.worker.stopped:
             self._unended = None
 
     @contextmanager
@@ -94,7 +88,7 @@ class Editor:
             self._made.add(name)
             self._named, self._repeated = name, 0
             if not self._progress.gap().is_unique:
-                self.sequels.note_named(edit.record, _used_before(name) if is_in_weights else None)
+                self.sequels.note_edit(edit.record, _used_before(name) if is_in_weights else None)
             self._rollbacks.note_record(f"editing({name!r})", edit.record)
             if epochs is not None:
                 epochs.pass_edit(name, {} if is_in_weights else own)
@@ -147,7 +141,7 @@ class Editor:
             self._repeated += 1
             if self._progress.epoch is None:
                 objection = _passed_over(gap) if is_done else None
-                self.sequels.note_repeatable(place.record, objection, is_daily=not gap.is_unique)
+                self.sequels.note_edit(place.record, objection, is_daily=not gap.is_unique)
         if not self._progress.is_open:
             self._pass_edit()
 

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from paceline import _unsaved
-from paceline._conditions import Atom, Condition, assign_if
+from paceline._conditions import Atom
 from paceline._errors import InvalidArgument
 from paceline._kept import Reader
 from paceline.torch.state.records import Records
@@ -16,7 +16,6 @@ _MOST_LOOPS = 4096  # Each rank may have a pass of its own.
 class _Edit(NamedTuple):
     record: str
     objection: str | None  # To another loop than before, if the script has passed over the edit.
-    is_named: bool
 
 
 class Sequels:
@@ -27,15 +26,10 @@ class Sequels:
         self._edits: dict[str, _Edit] = {}  # Since the last loop.
         self._daily: set[str] = set()  # The records of those that each day's script makes again.
         self._loop: str | None = None  # That this script has noted as unfinished.
-        self._before_loop: list[_Edit] = []  # The named edits before the latest loop.
-        self._before_ended_files: list[_Edit] = []  # And before those over files that ran out.
         _unsaved.watch(self)
 
-    def note_named(self, record: str, objection: str | None) -> None:
-        self._edits[record] = _Edit(record, objection, is_named=True)
-
-    def note_repeatable(self, record: str, objection: str | None, is_daily: bool) -> None:
-        self._edits[record] = _Edit(record, objection, is_named=False)
+    def note_edit(self, record: str, objection: str | None, is_daily: bool = False) -> None:
+        self._edits[record] = _Edit(record, objection)
         if is_daily:
             self._daily.add(record)
 
@@ -46,21 +40,11 @@ class Sequels:
         for edit in self._edits.values():
             if not self._add(edit, loop):
                 raise self._refusal(edit)
-        self._before_loop, self._edits = [it for it in self._edits.values() if it.is_named], {}
+        self._edits = {}
         self.end()
         if self._daily and loop is not None and not (self.worker.stopped or is_finished()):
             self._records.put(_UNFINISHED, {"loop": loop, "after": sorted(self._daily)})
             self._loop = loop
-
-    def before_new_files(self) -> None:
-        """Their pass has yesterday's name, but a launch that has ended well needs no restart."""
-        for edit in self._before_loop:
-            if edit.objection and self._records.get(_ended_after(edit)):
-                self._edits[edit.record] = edit  # So another try is refused too.
-                raise self._refusal(edit)
-
-    def end_files(self) -> None:
-        self._before_ended_files += self._before_loop
 
     def end(self) -> None:
         """The loop has run out, or the script has left it and gone on."""
@@ -77,8 +61,6 @@ class Sequels:
                     self._edits = {}
                     raise self._refusal(edit)
             self.end()
-            while self._before_ended_files and not self.worker.stopped:
-                self._note_ended(self._before_ended_files.pop())
 
     def _add(self, edit: _Edit, loop: str | None) -> bool:
         """False if a launch that has ended made the edit before other loops."""
@@ -96,11 +78,6 @@ class Sequels:
         records.change([name], plan)
         return fits
 
-    def _note_ended(self, edit: _Edit) -> None:
-        records, name = self._records, _ended_after(edit)
-        condition = Condition(records.since, written=[name])  # After a rollback it is not so.
-        assign_if(self.worker, records.atoms(name, True), condition, records.timeout)
-
     def _refusal(self, edit: _Edit) -> InvalidArgument:
         if edit.record in self._daily and (found := self._records.get(_UNFINISHED)):
             self._forget_unfinished(found["loop"])  # So the next try makes the edit.
@@ -114,7 +91,3 @@ class Sequels:
             return records.atoms(_UNFINISHED, None) if is_noted else []
 
         records.change([_UNFINISHED], plan, since=records.version())
-
-
-def _ended_after(edit: _Edit) -> str:
-    return f"launch ended after {edit.record}"
