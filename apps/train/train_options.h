@@ -26,7 +26,8 @@ struct TrainOptions {
   LearningOptions learning;
   bool catch_up = true;
   bool trim = true;
-  Bits bits = Bits::kAuto;
+  bool preview = false;
+  Bits bits = Bits::k32;
   ReadPolicy reads = ReadPolicy::kAuto;
   double step_seconds = 0;  // If positive, a whole batch's compute is padded to last this long.
   SlowSpellOptions spells{.share = 0};

@@ -138,7 +138,7 @@ void Trainer::TrainStep(Step& step) {
 Read Trainer::ReadWeights(Step& step) {
   const ReadOptions how{.cached = options_.reads == ReadPolicy::kCached,
                         .timeout = options_.timeout,
-                        .preview = true};
+                        .preview = options_.preview};
   Read read = step.read({{rows_, batch_.keys()}, {tower_}}, how);
   ++counters_.reads;
   counters_.read_age += read.clock() - read.min_clock();

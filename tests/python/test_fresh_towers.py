@@ -91,12 +91,7 @@ def test_only_previews_run_ahead_of_the_committed_tower(up, mode, preview):
     assert (cluster.observe("tower") == -steps * WORKERS).all()
 
 
-@pytest.mark.parametrize("is_large", [False, True])
-def test_the_pytorch_adapter_asks_for_previews_in_a_small_fleet_or_if_told(
-    up, monkeypatch, is_large
-):
-    if is_large:
-        monkeypatch.setattr("paceline.torch.model.mirror._MOST_PREVIEWING_WORKERS", 0)
+def test_the_pytorch_adapter_asks_for_previews_only_if_told(up, monkeypatch):
     asked, read = [], paceline.Step.read
 
     def spy(step, queries, **options):
@@ -115,7 +110,21 @@ def test_the_pytorch_adapter_asks_for_previews_in_a_small_fleet_or_if_told(
                 model(batch).backward()
                 optimizer.step()
                 optimizer.zero_grad()
-        assert any(asked) == options.get("preview", not is_large)
+        assert any(asked) == options.get("preview", False)
+
+
+def test_the_pytorch_adapter_asks_for_rounding_only_if_told(up, monkeypatch):
+    asked = set()
+    monkeypatch.setattr(paceline.Worker, "set_bits", lambda _, table, bits: asked.add(bits))
+    for options in {}, {"bits": "auto"}:
+        model = torch.nn.Linear(1, 1)
+        with up().connect("w") as worker:
+            sgd = torch.optim.SGD(model.parameters(), 1)
+            optimizer = pt.Optimizer(sgd, model, worker, **options)
+            for batch in optimizer.steps([torch.ones(1)] * 3):
+                model(batch).backward()
+                optimizer.step()
+        assert asked - {32} == set(options.values())
 
 
 @pytest.mark.parametrize("way", ["state_dict", "copy", "editing", "paused", "step", "break"])
@@ -132,7 +141,9 @@ def test_a_preview_does_not_leave_its_step(up, monkeypatch, way):
     monkeypatch.setattr(paceline.Step, "read", preview_far_ahead)
     cluster, model = up(), torch.nn.Linear(1, 1, bias=False)
     with cluster.connect("w") as worker:
-        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker)
+        optimizer = pt.Optimizer(
+            torch.optim.SGD(model.parameters(), 1), model, worker, preview=True
+        )
         for batch in optimizer.steps([torch.ones(1)] * 2):
             loss = model(batch)
             assert loss.item() > 90

@@ -75,6 +75,7 @@ void DefineTraining(CLI::App& app, Arguments& arguments) {
   app.add_flag("!--no-catch-up", options.catch_up, "Laggards do not skip to the fleet's clock");
   app.add_flag("!--no-trim", options.trim, "Laggards always finish their whole batch");
   app.add_flag("!--no-age-aware", options.learning.age_aware, "Do not damp steps for their age");
+  app.add_flag("--preview", options.preview, "Compute on weights whose steps have yet to commit");
   app.add_option("--bits", arguments.bits, "Of values on the network: 8, 16, 32 (exact) or auto");
   app.add_flag("--bf16", options.learning.bf16, "Round pushes and reads to bf16, which is lossy");
   app.add_option("--reads", arguments.reads, "How old a read may be, within the mode's bound")

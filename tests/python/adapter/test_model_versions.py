@@ -2,6 +2,7 @@
 
 import copy
 import io
+import threading
 import time
 
 import pytest
@@ -247,18 +248,28 @@ def test_a_change_in_a_pause_amid_a_batch_is_refused_and_dropped(worker):
 
 
 @pytest.mark.parametrize("is_changed", [False, True])
-def test_a_preview_never_leaves_its_step(up, is_changed):
+def test_a_preview_never_leaves_its_step(up, monkeypatch, is_changed):
     cluster = up(replicas=1, shards=1, spares=0, min_workers=3, patient=True)
+
+    last, read = threading.local(), paceline.Step.read
+
+    def spy(step, queries, **options):
+        last.read = read(step, queries, **options)
+        return last.read
+
+    monkeypatch.setattr(paceline.Step, "read", spy)
 
     def is_rounded(values):
         return bool(values.equal(values.bfloat16().float()))
 
     def work(rank):
         with cluster.connect(str(rank)) as worker:
-            model, optimizer = wrap(worker, nn.Linear(400, 400), lr=1e-3, rank=rank)
+            model, optimizer = wrap(
+                worker, nn.Linear(400, 400), lr=1e-3, rank=rank, preview=True, bits=16
+            )
             for _ in optimizer.steps(range(10**6)):
                 loss = model(torch.ones(400)).square().mean()
-                if rank == 0 and is_rounded(model.weight.detach()):
+                if rank == 0 and last.read.previewed and is_rounded(model.weight.detach()):
                     assert not is_rounded(model.state_dict()["weight"])
                     model.weight.data[0, 0] += is_changed
                     break

@@ -28,9 +28,7 @@ _STAMP_ROW = Packed([TABLE], [1], Kept.first_keys([STAMP]))
 class Loader:
     """In a step, all is read through the step. Outside, all is read from one snapshot."""
 
-    def __init__(
-        self, layout: Layout, observer: paceline.Observer, previews: Callable[[], bool]
-    ) -> None:
+    def __init__(self, layout: Layout, observer: paceline.Observer, previews: bool) -> None:
         self.model = layout.model
         self.step: paceline.Step | None = None
         self.batch: object | None = None  # The loop puts a new object here for each.
@@ -188,7 +186,7 @@ class Loader:
             if self._outdated:
                 return self._load_step(self.step, rows)
             with self.blaming_rollback():
-                return self.step.read(rows, preview=self._previews(), timeout=self._timeout)
+                return self.step.read(rows, preview=self._previews, timeout=self._timeout)
 
     def _freshen(self) -> None:
         if self._outdated and self.step is not None:
@@ -200,7 +198,7 @@ class Loader:
         """The dense tables come with the first rows."""
         queries, dense = Packed.join([self._query, rows]), self._weights.dense
         with self.blaming_rollback():
-            read = step.read(queries, preview=self._previews(), timeout=self._timeout)
+            read = step.read(queries, preview=self._previews, timeout=self._timeout)
         with self._loading():
             self._is_inexact, changed = read.previewed or read.rounded, dense.changed(self._moving)
             dense.load(read, [it for it in self._moving if it not in changed], self._is_amid_batch)

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from functools import partial
 from typing import NamedTuple
 
 from torch import Tensor
@@ -26,20 +25,11 @@ from paceline.torch.model.loader import Loader
 from paceline.torch.model.rounding import Rounding
 from paceline.torch.tables.gradient import Part
 
-_MOST_PREVIEWING_WORKERS = 64
-
 
 class _OpenStep(NamedTuple):
     step: paceline.Step
     batch: object | None
     carried: Progress
-
-
-def _wants_previews(choice: bool | None, worker: paceline.Worker) -> bool:
-    """With 400 workers they gain half the pace again, but the loss has bursts, and a pass may end
-    in one. So a large fleet should ask only if it validates its model. See journal/race-at-size.md.
-    """
-    return worker.live_workers <= _MOST_PREVIEWING_WORKERS if choice is None else choice
 
 
 class Mirror(Loader):
@@ -50,10 +40,10 @@ class Mirror(Loader):
         layout: Layout,
         worker: paceline.Worker,
         observer: paceline.Observer,
-        previews: bool | None = None,
+        previews: bool = False,
         bits: Bits = 32,
     ) -> None:
-        super().__init__(layout, observer, partial(_wants_previews, previews, worker))
+        super().__init__(layout, observer, previews)
         self.worker, self.rounding = worker, Rounding(layout, worker, bits)
         self.parameters, self.tables = layout.parameters, layout.tables
         self.is_aside = False
