@@ -29,8 +29,9 @@ struct Habits {
   double clip_norm = 0;
   // Of its gradients and shared copies. The reference model cannot clip what is rounded.
   Encoding coarsest = Encoding::kFloat32;
-  Duration load_time{};    // Between the start of a step and its read.
-  bool puts_back = false;  // Leaves the second of a step's items for its next step.
+  Duration load_time{};      // Between the start of a step and its read.
+  bool puts_back = false;    // Leaves the second of a step's items for its next step.
+  bool reads_again = false;  // Its hot rows, a quarter of a step after a previewed tower.
 };
 
 // The shape of a job. The defaults suit scripted tests.

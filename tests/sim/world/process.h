@@ -34,6 +34,8 @@ class Process {
   void CutPower();  // Peers see only silence.
   void Pause();
   void Resume();
+  // Its clock then moves within an event too, as a real one does.
+  void set_time_between_looks(Duration time) { time_between_looks_ = time; }
 
   // Runs `event` in this life of the process, and not while it is paused.
   void After(Duration delay, std::function<void()> event);
@@ -72,6 +74,8 @@ class Process {
   bool refuses_connections_ = true;
   uint64_t life_ = 0;
   Time epoch_;  // No two machines' clocks agree.
+  Duration time_between_looks_{};
+  mutable Duration last_look_{};
   absl::flat_hash_set<Peer> known_;
   struct Incoming {
     std::optional<Time> heard;
@@ -89,7 +93,10 @@ class Hosted : public Process, public Interface {
  public:
   using Process::Process;
 
-  Time Now() const override { return epoch_ + world_.now(); }
+  Time Now() const override {
+    last_look_ = std::max(last_look_ + time_between_looks_, world_.now());
+    return epoch_ + last_look_;
+  }
   void Introduce(const pb::Node& node) override { known_.insert(PeerOfNode(node.name())); }
   void Send(Peer to, Message message) override {
     Require(Knows(to), "{} sent to a peer whose address it never learned", name());
