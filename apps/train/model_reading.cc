@@ -26,9 +26,9 @@ bool HasTable(const std::vector<TableInfo>& tables, const std::string& name) {
 }
 
 nlohmann::json ToRecord(const Column& column) {
-  return {column.name,          column.kind,        column.comma_lists,
-          column.comma_numbers, column.single_kind, column.comma_pairs,
-          column.was_multi,     column.spaced_name, column.marked_name};
+  return {column.name,        column.kind,         column.comma_lists,         column.comma_numbers,
+          column.single_kind, column.comma_pairs,  column.was_multi,           column.spaced_name,
+          column.marked_name, column.stray_points, column.settled_stray_points};
 }
 
 // Earlier releases wrote fewer fields.
@@ -38,7 +38,9 @@ Column ToColumn(const nlohmann::json& record) {
                 .kind = record.at(1),
                 .comma_lists = flag(2),
                 .comma_numbers = flag(3),
-                .comma_pairs = flag(5)};
+                .comma_pairs = flag(5),
+                .stray_points = flag(9),
+                .settled_stray_points = flag(10)};
   if (record.size() > 4) {
     column.single_kind = record[4];
   } else if (column.IsFeature()) {

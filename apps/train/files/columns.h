@@ -23,6 +23,9 @@ struct Column {
   bool comma_numbers = false;  // A comma of it has been read as part of a number.
   bool comma_guessed = false;  // Only in this run, and with no cell to show that it is.
   bool comma_pairs = false;    // Before that, one such as 3,17 was split, so they show no mark.
+  // It had points, as versions do, in a file with decimal commas, so they show no mark. Training
+  // goes only by the file that settled the mark, so that a file is read alike in every run.
+  bool stray_points = false, settled_stray_points = false;
   // The last as which the model had it as a feature before any --multi, which keeps its keys. From
   // then on it never changes, so that a file is read alike, and known as trained, in every run.
   Kind single_kind = Kind::kIgnored;

@@ -156,6 +156,8 @@ void ReadAsBefore(const ColumnOptions& options, TableLayout& layout) {
       column.comma_numbers = known->comma_numbers;
       column.comma_guessed = known->comma_guessed;
       column.comma_pairs = known->comma_pairs;
+      column.stray_points = known->stray_points;
+      column.settled_stray_points = known->settled_stray_points;
       column.single_kind = known->single_kind;
       column.was_multi = known->was_multi;
       column.spaced_name = known->spaced_name;

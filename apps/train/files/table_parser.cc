@@ -115,7 +115,11 @@ class TableParser final : public RowParser {
     bool points = false;
     bool commas = false;
     for_each_cell([&](const WatchedColumn& column, std::string_view cell) {
-      points = points || (MayBeNumber(column, ",") && ShowsDecimalMark(cell, '.'));
+      const bool are_stray =
+          !column.comma_numbers &&
+          (options.scoring ? column.stray_points : column.settled_stray_points) &&
+          layout.decimal_mark == ',';
+      points = points || (MayBeNumber(column, ",") && !are_stray && ShowsDecimalMark(cell, '.'));
       const bool are_pairs = column.comma_pairs && !column.commas.shows_number();
       commas = commas || (MayBeNumber(column, ",") && !are_pairs && ShowsDecimalMark(cell, ','));
     });
@@ -123,6 +127,12 @@ class TableParser final : public RowParser {
     const bool usual = layout.decimal_mark == 0 ? separator_ == ';' : layout.decimal_mark == ',';
     decimal_mark_ = (points == commas ? usual : commas) ? ',' : '.';
     needs_mark_ = points != commas;
+    if (!commas || decimal_mark_ != ',') return;
+    for_each_cell([&](WatchedColumn& column, std::string_view cell) {
+      if (!ShowsDecimalMark(cell, '.')) return;
+      column.stray_points = true;
+      if (layout.decimal_mark == 0) column.settled_stray_points = true;
+    });
   }
 
   Outcome Parse(std::string_view line, Labels* labels, ParsedRow& row) override {

@@ -15,7 +15,6 @@ Cause: TableParser's constructor (apps/train/files/table_parser.cc) lets any col
   decimal comma.
 """
 
-# Open: wrong answer.
 import random
 import subprocess
 
