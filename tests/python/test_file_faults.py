@@ -1,9 +1,19 @@
 """A read that fails, or meets a change, is no verdict on a file."""
 
-import pytest
-from data_files import first_batch, trained, warnings, write
+import errno
+import gzip
+import os
+import threading
+import time
+from decimal import Decimal
 
-from paceline._files import parquet
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from data_files import batches, first_batch, ids_of, lines, trained, warnings, write
+
+import paceline
+from paceline._files import parquet, reading, resting, supply
 
 
 @pytest.fixture
@@ -30,3 +40,94 @@ def test_a_file_that_shrinks_as_it_is_opened_is_named(cluster, folder, monkeypat
     monkeypatch.setattr(parquet, "footer_of", overwritten)
     assert trained(cluster, "p", folder, 10) == list(range(30, 35))
     assert "a.parquet (has changed" in warnings(cluster)
+
+
+def test_a_waiting_loop_reads_again_after_an_error_of_the_disk(cluster, folder, monkeypatch):
+    write(folder / "a.csv", 0, 3)
+    summarize = reading.summarize_text
+
+    def failing_once(*_):
+        monkeypatch.setattr(reading, "summarize_text", summarize)
+        raise OSError(errno.EIO, "Input/output error")
+
+    monkeypatch.setattr(reading, "summarize_text", failing_once)
+    assert first_batch(cluster, "p", folder, 8, wait=50) == [0, 1, 2]
+    assert not warnings(cluster)
+
+
+def test_the_first_stream_of_compressed_text_is_not_taken_for_all(cluster, folder, monkeypatch):
+    folder.mkdir()
+    (folder / "a.gz").write_bytes(gzip.compress(lines(0, 3)))
+    streams = [gzip.compress(lines(3, 6))]
+
+    def write_on(_):
+        if streams:
+            with (folder / "a.gz").open("ab") as file:
+                file.write(streams.pop())
+            os.utime(folder / "a.gz", (0, 0))
+
+    monkeypatch.setattr(supply.Supply, "_tell_of_wait", write_on)
+    assert trained(cluster, "p", folder, 8) == list(range(6))
+
+
+def test_text_that_the_job_knows_does_not_rest_again(cluster, folder, monkeypatch, capfd):
+    monkeypatch.setattr(resting, "REST_SECONDS", 0.5)
+    write(folder / "a.csv", 0, 3)
+    os.utime(folder / "a.csv", (time.time() - 30,) * 2)
+    assert trained(cluster, "p", folder, 8) == [0, 1, 2]
+    assert "waiting for" in capfd.readouterr().err
+    monkeypatch.setattr(resting.Rest, "_rested", set())  # As in another process.
+    assert trained(cluster, "p", folder, 8) == []
+    assert "waiting for" not in capfd.readouterr().err
+
+
+@pytest.mark.parametrize("name", ["a.parquet", "a.csv"])
+def test_a_large_file_is_hashed_again_outside_the_steps(cluster, folder, monkeypatch, name):
+    monkeypatch.setattr(reading, "_BYTES_TO_HASH_IN_A_STEP", 0)
+    monkeypatch.setattr("paceline._files.text._PIECE_BYTES", 30)
+    write(folder / name, 0, 200)
+    found, threads, verify = [], set(), reading.Reader._verify
+
+    def noted(*arguments):
+        threads.add(threading.current_thread().name)
+        verify(*arguments)
+
+    monkeypatch.setattr(reading.Reader, "_verify", noted)
+    with cluster.connect("w") as worker:
+        for _, batch in worker.steps(paceline.FilePass("p", folder, 10)):
+            found += ids_of(batch)
+            os.chmod(folder / name, 0o600)
+    assert found == list(range(200))
+    assert threads == {"paceline-survey"}
+    assert not warnings(cluster)
+
+
+def test_equal_files_in_two_partitions_count_though_no_key_is_read(cluster, folder):
+    for day in 1, 2:
+        write(folder / f"day={day}" / "a.parquet", 0, 3)
+        assert trained(cluster, "p", folder, 8, columns=["id"]) == [0, 1, 2]
+    assert trained(cluster, "q", folder, 8, columns=["id"]) == [0, 1, 2] * 2
+
+
+def test_a_pattern_that_matches_nothing_is_named(cluster, folder, capfd):
+    write(folder / "logs[eu]" / "a.csv", 0, 3)
+    places = [f"{folder}/logs[eu]/*.csv", f"{folder}/us/*.csv"]
+    assert trained(cluster, "p", places, 8) == [0, 1, 2]
+    assert "us/*.csv, which matches no file" in capfd.readouterr().err
+
+
+def test_columns_have_the_order_and_types_that_pyarrow_gives_the_folder(cluster, folder):
+    folder.mkdir()
+    rows = pa.table({"id": [1], "at": pa.array([1_000_000_001], pa.timestamp("ns"))})
+    for name, table in ("a", rows), ("b", rows.select(["at", "id"])):
+        pq.write_table(table, folder / f"{name}.parquet", use_deprecated_int96_timestamps=True)
+    whole = pq.read_table(folder)
+    assert batches(cluster, "p", folder, 1) == [whole[:1], whole[1:]]
+
+
+@pytest.mark.parametrize("nest", [lambda it: it, lambda it: [it], lambda it: {"in": it}])
+def test_decimals_are_not_rounded_to_share_a_batch(nest):
+    exact = pa.table({"id": [nest(Decimal(2**63 + 1))]})
+    floats = pa.table({"id": [nest(0.5)]})
+    assert parquet.Parquet.join([exact, floats]) is None
+    assert parquet.Parquet.join([floats, exact]) is None

@@ -4,13 +4,14 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
-from paceline._files.data_file import Changed, DataFile, Unusable, describe
+from paceline._files.data_file import Changed, DataFile, Unusable, Unverified, describe
 from paceline._files.pieces import Opened, Pieces, Stretch
 from paceline._files.source import Part, Source
 from paceline._step import Step
 
 _ALL = 2**63
 _UNSEEN = "is gone or has changed, or this worker does not see it"
+_UNVERIFIED = "has yet to be hashed again"
 
 
 @dataclass(frozen=True)
@@ -21,6 +22,10 @@ class Fault:
     end: int
     part: Part
     cause: str
+
+    @property
+    def awaits_survey(self) -> bool:
+        return self.cause == _UNVERIFIED
 
 
 @dataclass
@@ -131,6 +136,8 @@ class Cutter:
                 self._opened[part] = Opened(part, self._source.open(part))
             except Changed:
                 continue
+            except Unverified:
+                self._opened[part] = _UNVERIFIED
             except (Unusable, OSError) as error:
                 self._opened[part] = describe(error)
         return self._opened[part]

@@ -23,6 +23,10 @@ class Unusable(Exception):
     """Why a file cannot be trained, as words that follow its name."""
 
 
+class Unverified(Exception):
+    """Only a long read can tell whether it is still the same file, so a survey must make that."""
+
+
 class Changed(Exception):
     """The file has been touched, moved or replaced, so a piece of it may be other examples."""
 
@@ -37,7 +41,6 @@ class Summary:
     piece: int  # The items of a typical one.
     opening: int = 0
     is_packed: bool = False
-    ends_in_mid_line: bool = False
     aliases: Sequence[bytes] = ()  # Its hashes in wider partitions.
 
 

@@ -1,24 +1,22 @@
 """A Delta table as the source of a pass: one snapshot, and then the commits that only add rows."""
 
 import json
-import os
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import asdict, dataclass, field, replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 from urllib.parse import unquote, urlsplit
 
 from paceline._errors import InvalidArgument
-from paceline._files.data_file import DataFile, Unusable, describe
+from paceline._files.data_file import Unusable, describe
+from paceline._files.delta_changes import REWRITTEN, Change, Changes
 from paceline._files.delta_deletes import Deletes
-from paceline._files.delta_memory import Span, outside, spans_of
-from paceline._files.delta_table import (
-    Snapshot,
-    partition_scalars,
-    partitions_of,
-    rows_by_partition,
-)
+from paceline._files.delta_file import NOT_AS_LOGGED, DeltaFile
+from paceline._files.delta_memory import Span, spans_of
+from paceline._files.delta_retries import Retries
+from paceline._files.delta_table import Log, Snapshot
 from paceline._files.formats import PARQUET
 from paceline._files.former import former_keys
 from paceline._files.options import TablePass
@@ -27,8 +25,26 @@ from paceline._files.source import Part, Source, place_in_shuffle
 from paceline._files.survey import Findings, Message, Survey, brief, fault, reading, short, shown
 
 _FILES_AN_ADVANCE = 1024
-_EXPIRED = "may be of commits that left the log before the pass saw them, or may hold old rows"
-_REFILLED = "refills a partition that an earlier commit may have deleted, and may hold old rows"
+# Every answer to a worker carries the cursor. With so many, it waits before the next such file.
+_MOST_UNCOUNTED = 64
+# Of the 15 MB that the job keeps of a pass, so that rewrites leave room for appends.
+_BYTES_FOR_REWRITES = 8_000_000
+_NO_ROOM = (
+    "rewrote files that are not trained and cannot be admitted, since the pass had set aside too "
+    "many others. `paceline retire` makes room"
+)
+_HOLDS_UP = ", and later files wait until fewer such files are named"
+
+
+@dataclass(frozen=True)
+class Logged:
+    """What the log says of a file, apart from its rows. Cursors store it."""
+
+    path: str
+    version: int
+    size: int
+    partition: list[list[Any]]
+    cause: str  # Why it is set aside.
 
 
 @dataclass(frozen=True)
@@ -43,22 +59,15 @@ class Cursor:
     # Of the latest version that is all taken:
     spans: Sequence[Span] = ()
     deletes: Deletes = field(default_factory=Deletes)
+    # Files that it has passed, and that are no parts yet, since their rows could not be counted.
+    uncounted: Sequence[Logged] = ()
 
     @staticmethod
     def parse(text: str) -> "Cursor":
         stored = json.loads(text)
-        return Cursor(**stored | {"deletes": Deletes.parse(stored["deletes"])})
-
-
-@dataclass(frozen=True)
-class Change:
-    """What one version brings."""
-
-    files: Any  # A table of add actions.
-    deletes: Deletes  # After it.
-    cause: str = ""  # Why its files are set aside.
-    remark: str = ""  # What to say of the version itself.
-    refilled: frozenset[str] = frozenset()  # Partitions whose files are set aside.
+        stored["deletes"] = Deletes.parse(stored["deletes"])
+        stored["uncounted"] = [Logged(**each) for each in stored.get("uncounted", ())]
+        return Cursor(**stored)
 
 
 class DeltaSource(Source):
@@ -68,46 +77,105 @@ class DeltaSource(Source):
         self.fingerprint, self.place = options.fingerprint(), str(self._folder)
         self._latest: Snapshot | None = None
         self._snapshots: dict[int, Snapshot] = {}
-        self._has_retried = False
+        self._counts: dict[str, int] = {}  # Of files whose rows the log does not count.
+        self._retries = Retries()
+        self._distrusted: set[Part] = set()
+        self._surveyed: tuple[int, int] | None = None  # The table's version, and the rollback.
 
     def look(self) -> bool:
-        if self._options.wait and not os.path.isdir(self._folder / "_delta_log"):
+        if self._options.wait and Log(self._folder).is_empty:
             return False
+        has_retries = self._retries.look()
         earlier, latest = self._latest, Snapshot(self._folder, None, self._options.filters)
         if earlier is not None and (earlier.id, earlier.version) == (latest.id, latest.version):
-            return False
+            return has_retries
         for name in self._options.columns or ():
             if name not in latest.schema.names:
                 names = ", ".join(latest.schema.names)
                 raise InvalidArgument(f"{self._folder} has no column {name!r}, only {names}")
         self.paths = [shown(self._path_of(each)) for each in latest.files["path"].to_pylist()]
-        self._latest, self._snapshots = latest, {}
+        self._latest, self._snapshots, self._counts = latest, {}, {}
         return True
 
     def survey(self, survey: Survey) -> None:
         findings = survey.ask()
         if self._latest is None:
             return
-        if findings.has_set_aside and findings.cursor and not self._has_retried:
-            survey.tell(kind=PARQUET, retries=True)  # A good copy may have been put back.
-        self._has_retried = True
+        self._retries.forget_paths()  # This survey meets those again that are still wanted.
+        if findings.cursor:
+            self._next_cursor(findings, self._latest)  # Which refuses another table.
+            self._retry_parts(survey, findings, self._latest)
+            self._retry_uncounted(survey)
         while cursor := self._next_cursor(findings := survey.ask(), self._latest):
             survey.await_room()
-            end, readings = self._advance(cursor, findings, survey)
+            end, readings, is_held_up = self._advance(cursor, findings, survey)
             survey.advance(PARQUET, findings.cursor, json.dumps(asdict(end)), readings)
+            if is_held_up:
+                survey.ask()
+                return
         if findings.awaits_whole_listing:
             survey.tell(listed_all=True)
 
-    def open(self, part: Part) -> DataFile:
-        details = part.details  # The table may have moved since.
-        file = Parquet(self._path_of(details["logged"]), self._options.columns)
-        if sum(file.sizes) != part.items or file.path.stat().st_size != details["bytes"]:
-            raise Unusable("is not the file that the table's log describes")
-        # Columns that were added to the table later are null in it.
-        for column in () if self._latest is None else self._latest.schema:
-            file.constants[column.name] = arrow().scalar(None, column.type)
-        file.constants |= partition_scalars(details["partition"])
-        return file
+    def open(self, part: Part) -> DeltaFile:
+        if self._latest is None:
+            raise Unusable("is in a Delta table whose log is gone, or this worker does not see it")
+        path = self._path_of(part.details["logged"])  # The table may have moved since.
+        return DeltaFile(path, part, self._latest.schema, self._options.columns)
+
+    def distrust(self, part: Part) -> None:
+        if part.path and not part.refusal:
+            self._distrusted.add(part)
+            self._retries.watch(self._path_of(part.details["logged"]))
+
+    def is_rewrite(self, cause: str) -> bool:
+        return cause.startswith(REWRITTEN)
+
+    def _retry_parts(self, survey: Survey, findings: Findings, latest: Snapshot) -> None:
+        """Once a file that failed this worker can be read. A worker that has gone may have set
+        aside others, so also in each loop, and after each commit and rollback."""
+
+        def read_through(part: Part) -> Part:
+            file = self.open(part)
+            for piece in range(len(file.sizes)):
+                survey.check()
+                file.read(piece)
+            return part
+
+        now = latest.version, survey.rolled_back_at
+        if now != self._surveyed and findings.has_set_aside:
+            survey.tell(kind=PARQUET, retries=True)
+        self._surveyed = now
+        mended = [
+            part
+            for part in self._distrusted.copy()
+            if self._retries.attempt(
+                self._path_of(part.details["logged"]), partial(read_through, part)
+            )
+        ]
+        if mended:
+            self._distrusted.difference_update(mended)
+            survey.tell(kind=PARQUET, retries=True)
+
+    def _retry_uncounted(self, survey: Survey) -> None:
+        """Makes parts of those that can now be counted, and gives up those that are retired."""
+        retired = {each.path for each in survey.named if each.is_retired and each.is_unusable}
+        settled: dict[tuple[str, int], list[Message]] = {}
+        for each in Cursor.parse(survey.findings.cursor).uncounted:
+            path = self._path_of(each.path)
+            if shown(path) in retired:
+                settled[each.path, each.version] = []
+            elif file := self._retries.attempt(path, partial(self._footer_of, each)):
+                settled[each.path, each.version] = [
+                    self._reading(each, sum(file.sizes), file.piece)
+                ]
+        while settled and (start := survey.ask().cursor):
+            cursor = Cursor.parse(start)
+            keys = [(each.path, each.version) for each in cursor.uncounted]
+            left = [each for each in cursor.uncounted if (each.path, each.version) not in settled]
+            if len(left) == len(keys):
+                return
+            end = json.dumps(asdict(replace(cursor, uncounted=left)))
+            survey.advance(PARQUET, start, end, [it for key in keys for it in settled.get(key, ())])
 
     def _next_cursor(self, findings: Findings, latest: Snapshot) -> Cursor | None:
         """Where the next parts begin, or None if the pass has all."""
@@ -143,55 +211,50 @@ class DeltaSource(Source):
 
     def _advance(
         self, cursor: Cursor, findings: Findings, survey: Survey
-    ) -> tuple[Cursor, list[Message]]:
-        """The next parts, and the cursor after them."""
+    ) -> tuple[Cursor, list[Message], bool]:
+        """The next parts, the cursor after them, and whether it must wait there."""
         snapshot = self._snapshot(cursor.version)
         if snapshot is None:
             base = -1 if cursor.base is None else cursor.base
             cursor = replace(cursor, version=self._oldest_after(cursor.version), base=base, taken=0)
             return self._advance(cursor, findings, survey)
-        change, taken = self._change(snapshot, cursor), cursor.taken or 0
+        change, taken = self._change(snapshot, cursor, findings), cursor.taken or 0
         files = self._in_order(change.files)
         # The job matches a pass of an earlier release with the whole of its first snapshot.
-        end = len(files) if findings.is_upgrading else taken + _FILES_AN_ADVANCE
-        causes = [
-            change.cause or (_REFILLED if partition in change.refilled else "")
-            for partition in partitions_of(files[taken:end])
-        ]
-        readings = self._read(snapshot, files[taken:end], causes, findings, survey)
-        if change.remark and not taken:
-            readings.append(fault(f"version {cursor.version} of {self.place}", change.remark))
-        cursor = replace(cursor, files=snapshot.digest)
+        end = len(files) if findings.is_upgrading else min(taken + _FILES_AN_ADVANCE, len(files))
+        remark, uncounted, is_held_up = "" if taken else change.remark, [*cursor.uncounted], False
+        readings: list[Message] = []
+        if change.is_rewrite and survey.bytes_set_aside > _BYTES_FOR_REWRITES:
+            remark, end = _NO_ROOM, len(files)
+        elif taken < end:
+            some = files[taken:end]
+            readings, count = self._read(snapshot, some, change.causes, uncounted, survey)
+            end, is_held_up = taken + count, count < len(some)
+        if remark:
+            readings.append(fault(f"version {cursor.version} of {self.place}", remark))
+        cursor, rows = replace(cursor, files=snapshot.digest, uncounted=uncounted), snapshot.rows
+        if snapshot.files["num_records"].null_count:  # No partition has more than the pass.
+            items = findings.items + sum(each["part"]["items"] for each in readings)
+            rows = dict.fromkeys(rows, max(items, 1))
         if end < len(files):
-            deletes = cursor.deletes.having_seen(snapshot.rows)
-            return replace(cursor, taken=end, deletes=deletes), readings
-        spans = spans_of(snapshot.files)
-        deletes = change.deletes.having_seen(snapshot.rows)
-        return replace(cursor, taken=None, spans=spans, deletes=deletes), readings
+            deletes = cursor.deletes.having_seen(rows)
+            return replace(cursor, taken=end, deletes=deletes), readings, is_held_up
+        spans, deletes = spans_of(snapshot.files), change.deletes.having_seen(rows)
+        return replace(cursor, taken=None, spans=spans, deletes=deletes), readings, False
 
-    def _change(self, snapshot: Snapshot, cursor: Cursor) -> Change:
-        deletes = cursor.deletes
+    def _change(self, snapshot: Snapshot, cursor: Cursor, findings: Findings) -> Change:
         if cursor.base is None:
-            return Change(snapshot.files, deletes)
-        before = self._snapshot(cursor.base) if cursor.base == cursor.version - 1 else None
-        if before is None:
-            remark = f"follows a gap: the log no longer has all commits after version {cursor.base}"
-            return Change(
-                outside(snapshot.files, cursor.spans), deletes.after_gap(), _EXPIRED, remark
-            )
-        added, removed = snapshot.files_not_in(before), before.files_not_in(snapshot)
-        operation = snapshot.operation()
-        if operation == "OPTIMIZE":
-            return Change(added[:0], deletes)
-        rows = rows_by_partition(added)
-        after = deletes.after_commit(before.rows, rows, snapshot.rows)
-        if len(removed) == 0 and (operation != "RESTORE" or len(added) == 0):
-            refilled = frozenset(each for each in rows if deletes.owed_to(each, before.rows))
-            return Change(added, after, refilled=refilled)
-        what = f"{operation or 'a commit'} that does not only add rows"
-        if len(added) == 0:
-            return Change(added, after, remark=f"is {what}")
-        return Change(added, after, f"was written in version {cursor.version} by {what}")
+            return Change(snapshot.files, cursor.deletes, {})
+        changes = Changes(cursor.spans, cursor.deletes, findings.items, self._count)
+        if cursor.base == cursor.version - 1 and (before := self._snapshot(cursor.base)):
+            return changes.between(before, snapshot)
+        return changes.since(cursor.base, snapshot)
+
+    def _count(self, logged: str) -> int | None:
+        if logged not in self._counts:
+            with suppress(Unusable, OSError):
+                self._counts[logged] = sum(Parquet(self._path_of(logged), ()).sizes)
+        return self._counts.get(logged)
 
     def _snapshot(self, version: int) -> Snapshot | None:
         """None if the log has been cleaned up since."""
@@ -201,9 +264,8 @@ class DeltaSource(Source):
         if version not in self._snapshots:
             try:
                 snapshot = Snapshot(self._folder, version, self._options.filters)
-            except InvalidArgument as error:
-                is_refusal = error.__cause__ is None
-                if is_refusal or version > self._latest.version or not self._latest.oldest_commit():
+            except InvalidArgument:
+                if not Log(self._folder).was_cleaned_of(version):
                     raise
                 return None
             kept = {at: each for at, each in self._snapshots.items() if abs(at - version) == 1}
@@ -212,8 +274,8 @@ class DeltaSource(Source):
 
     def _oldest_after(self, version: int) -> int:
         assert self._latest is not None
-        versions = range(max(version, self._latest.oldest_commit()), self._latest.version + 1)
-        return next(each for each in versions if self._snapshot(each) is not None)
+        log, latest = Log(self._folder), self._latest.version
+        return next((at for at in range(version + 1, latest) if not log.was_cleaned_of(at)), latest)
 
     def _in_order(self, files: Any) -> Any:
         """The same for every worker, since the cursor counts them."""
@@ -223,34 +285,58 @@ class DeltaSource(Source):
         return files.take(arrow().compute.sort_indices(arrow().array(places, arrow().binary())))
 
     def _read(
-        self, snapshot: Snapshot, files: Any, causes: list[str], findings: Findings, survey: Survey
-    ) -> list[Message]:
+        self,
+        snapshot: Snapshot,
+        files: Any,
+        causes: dict[str, str],
+        uncounted: list[Logged],
+        survey: Survey,
+    ) -> tuple[list[Message], int]:
+        """Also returns how many of the files the cursor may pass. Adds to `uncounted`."""
         readings: list[Message] = []
         piece = 0
-        for action, cause in zip(files.to_struct_array() if causes else (), causes, strict=True):
+        for action in files.to_struct_array():
             survey.check()
-            path, rows = self._path_of(action["path"].as_py()), action["num_records"].as_py()
+            name, rows = action["path"].as_py(), action["num_records"].as_py()
+            partition = snapshot.describe_partition(action.get("partition") or {})
+            size, path = action["size_bytes"].as_py(), self._path_of(name)
+            logged = Logged(name, snapshot.version, size, partition, causes.get(name, ""))
             try:
                 # The log's statistics save opening each file. One tells the size of row groups.
                 if rows is None or not piece:
-                    file = Parquet(path, None)
+                    file = self._footer_of(logged)
                     rows, piece = sum(file.sizes), file.piece
             except (Unusable, OSError) as error:
                 if rows is None:
+                    self._retries.note_failure(path)
+                    if len(uncounted) >= _MOST_UNCOUNTED:
+                        held = fault(shown(path), describe(error) + _HOLDS_UP)
+                        return [*readings, held], len(readings)
+                    uncounted.append(logged)
                     readings.append(fault(shown(path), describe(error)))
                     continue
-            values = action.get("partition") or {}
-            details = {"examples": rows, "piece": piece or rows}
-            details |= {"logged": action["path"].as_py(), "bytes": action["size_bytes"].as_py()}
-            details |= {"partition": snapshot.describe_partition(values)}
-            folders = [each for each in path.relative_to(self._folder).parent.parts if "=" in each]
-            names = ["/".join([*folders[at:], path.name]) for at in range(len(folders) + 1)]
-            name = f"{short(names[0])}#{snapshot.version}#1"
-            readings.append(reading(name, shown(path), rows, details) | {"fault": brief(cause)})
-            if findings.is_upgrading:
-                with suppress(OSError):
-                    readings[-1]["former"] = former_keys(path, names, rows)
-        return readings
+            readings.append(self._reading(logged, rows, piece, survey.findings.is_upgrading))
+        return readings, len(readings)
+
+    def _reading(self, file: Logged, rows: int, piece: int, is_upgrading: bool = False) -> Message:
+        path = self._path_of(file.path)
+        details: Message = {"examples": rows, "piece": piece or rows}
+        details |= {"logged": file.path, "bytes": file.size, "partition": file.partition}
+        folders = [each for each in path.relative_to(self._folder).parent.parts if "=" in each]
+        names = ["/".join([*folders[at:], path.name]) for at in range(len(folders) + 1)]
+        name = f"{short(names[0])}#{file.version}#1"
+        message = reading(name, shown(path), rows, details) | {"fault": brief(file.cause)}
+        if is_upgrading:
+            with suppress(OSError):
+                message["former"] = former_keys(path, names, rows)
+        return message
+
+    def _footer_of(self, logged: Logged) -> Parquet:
+        """Another file at its path must not give a part its size."""
+        file = Parquet(self._path_of(logged.path), ())
+        if file.path.stat().st_size != logged.size:
+            raise Unusable(NOT_AS_LOGGED)
+        return file
 
     def _path_of(self, logged: str) -> Path:
         if logged.startswith("/") or urlsplit(logged).path.startswith("/"):

@@ -1,4 +1,4 @@
-"""What a pass remembers of a Delta table's deleted partitions, in case they are written again.
+"""What a pass remembers of a Delta table's deleted rows, in case they are written again.
 
 Jobs store it in the pass's cursor, so no field may change its meaning.
 """
@@ -6,6 +6,8 @@ Jobs store it in the pass's cursor, so no field may change its meaning.
 import json
 from dataclasses import dataclass, field, replace
 from typing import Any
+
+from paceline._files.delta_ranges import Ranges, covering, may_share_rows
 
 # The rows of each partition, by its values as a JSON list of texts.
 Rows = dict[str, int]
@@ -36,31 +38,80 @@ class Span:
 
 
 @dataclass(frozen=True)
+class Thinned:
+    """Rows that were deleted from partitions which kept others, and not yet written again."""
+
+    rows: int = 0
+    partitions: Span = Span()
+    ranges: Ranges = field(default_factory=dict)  # Of the files that they were in.
+
+    def may_be_in(self, partition: str, ranges: Ranges) -> bool:
+        return self.partitions.covers(partition) and may_share_rows(self.ranges, ranges)
+
+
+@dataclass(frozen=True)
 class Deletes:
     owed: Rows = field(default_factory=dict)  # Deleted, and not yet written again. Oldest first.
     earlier: Span = Span()  # Partitions that may have been deleted, beyond those.
     seen: Span = Span()  # All that the pass may have trained.
+    thinned: Thinned = Thinned()
+    anywhere: int = 0  # Rows that were deleted while the table had other partition columns.
 
     @staticmethod
     def parse(stored: dict[str, Any]) -> "Deletes":
-        return Deletes(stored["owed"], Span(**stored["earlier"]), Span(**stored["seen"]))
+        spans = {name: Span(**stored[name]) for name in ("earlier", "seen")}
+        thinned = stored.get("thinned", {})
+        thinned |= {"partitions": Span(**thinned.get("partitions", {}))}
+        stored = stored | spans | {"thinned": Thinned(**thinned)}
+        return Deletes(**stored)
 
     def owed_to(self, partition: str, before: Rows) -> int:
         """How many of the next rows that are written to it may be old ones."""
+        return self._owed_only_to(partition, before) + self.anywhere
+
+    def _owed_only_to(self, partition: str, before: Rows) -> int:
         may_be_earlier = partition not in before and self.earlier.covers(partition)
         return self.owed.get(partition, self.earlier.rows if may_be_earlier else 0)
 
     def having_seen(self, partitions: Rows) -> "Deletes":
         return replace(self, seen=self.seen.including(partitions))
 
-    def after_gap(self) -> "Deletes":
-        """The commits that are lost may have deleted any partition."""
-        return replace(self, earlier=self.seen)
+    def after_gap(self, refills: Rows) -> "Deletes":
+        """The commits that are lost may have deleted any partition, and begun these `refills`."""
+        owed = {
+            each: max(self.owed.get(each, 0), self.seen.rows - rows)
+            for each, rows in refills.items()
+            if self.seen.covers(each)
+        }
+        return replace(self, earlier=self.seen)._owing(self.owed | owed)
 
     def after_commit(self, before: Rows, added: Rows, after: Rows) -> "Deletes":
-        owed = self.owed | {each: self.owed_to(each, before) - added[each] for each in added}
+        owed = self.owed | {each: self._owed_only_to(each, before) - added[each] for each in added}
         for each in sorted(before.keys() - after.keys(), key=_sort_keys):
             owed[each] = owed.pop(each, 0) + before[each]
+        return replace(self, anywhere=max(self.anywhere - sum(added.values()), 0))._owing(owed)
+
+    def after_new_layout(self, removed: Rows, added: Rows) -> "Deletes":
+        """A commit that changes the partition columns empties the table, unless others have."""
+        rows = self.anywhere + sum((removed or self.owed).values()) - sum(added.values())
+        return Deletes(anywhere=max(rows, 0))
+
+    def after_thinning(self, deleted: Rows, ranges: list[Ranges]) -> "Deletes":
+        if not deleted:
+            return self
+        old = self.thinned
+        thinned = Thinned(
+            old.rows + sum(deleted.values()),
+            old.partitions.including(deleted),
+            covering([*ranges, old.ranges] if old.rows else ranges),
+        )
+        return replace(self, thinned=thinned)
+
+    def after_repaying(self, rows: int) -> "Deletes":
+        left = self.thinned.rows - rows
+        return replace(self, thinned=replace(self.thinned, rows=left) if left > 0 else Thinned())
+
+    def _owing(self, owed: Rows) -> "Deletes":
         left = [(each, rows) for each, rows in owed.items() if rows > 0]
         earlier = self.earlier.including(dict(left[:-_MOST_NAMED]))
         return replace(self, owed=dict(left[-_MOST_NAMED:]), earlier=earlier)

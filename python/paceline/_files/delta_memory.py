@@ -31,6 +31,11 @@ def outside(files: Any, spans: Sequence[Span]) -> Any:
     return files
 
 
+def all_remain(files: Any, spans: Sequence[Span]) -> bool:
+    """Whether the spans prove that none of their files is gone."""
+    return all(digest_of(files.filter(_between(first, last))) == of for first, last, of in spans)
+
+
 def _between(first: int, last: int) -> Any:
     time = arrow().compute.field("modification_time")
     return (time >= first) & (time <= last)

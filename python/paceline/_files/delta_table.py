@@ -2,6 +2,8 @@
 
 import hashlib
 import json
+import os
+import re
 from collections import Counter
 from functools import cached_property
 from pathlib import Path
@@ -14,6 +16,7 @@ from paceline._files.parquet import arrow
 _NEWEST_READER = 3
 # With column mapping turned off, its feature changes nothing.
 _KNOWN_FEATURES = {"timestampNtz", "vacuumProtocolCheck", "v2Checkpoint", "columnMapping"}
+_LOG_ENTRY = re.compile(r"(\d{20})\.(?:json|(checkpoint)\.(?:.*\.)?(?:parquet|json))")
 
 
 def deltalake() -> Any:
@@ -31,9 +34,12 @@ class Snapshot:
         self._folder, self._filters = folder, filters
         try:
             self._table = deltalake().DeltaTable(folder, version)
-        except deltalake().exceptions.DeltaError as error:
+        except (deltalake().exceptions.DeltaError, OSError) as error:
             raise InvalidArgument(f"{folder} cannot be read as a Delta table: {error}") from error
         self.version: int = self._table.version()
+        if version not in (None, self.version):
+            raise InvalidArgument(f"the log of the Delta table {folder} lacks version {version}")
+        self.partition_columns: list[str] = self._table.metadata().partition_columns
         self.id: str = self._table.metadata().id
         self.schema = arrow().schema(self._table.schema().to_arrow())
         self._refuse_features()
@@ -45,7 +51,7 @@ class Snapshot:
         files = pa.table(self._table.get_add_actions())
         if not self._filters:
             return files
-        partitions = self._table.metadata().partition_columns
+        partitions = self.partition_columns
         values = {name: files.flatten()[f"partition.{name}"] for name in partitions}
         try:
             chosen = pa.table({**values, "#": pa.array(range(len(files)), pa.int64())}).filter(
@@ -66,17 +72,9 @@ class Snapshot:
     def rows(self) -> dict[str, int]:
         return rows_by_partition(self.files)
 
-    def files_not_in(self, other: "Snapshot") -> Any:
-        compute = arrow().compute
-        is_shared = compute.is_in(self.files["path"], other.files["path"].combine_chunks())
-        return self.files.filter(compute.invert(is_shared))
-
     def operation(self) -> str:
         """That made this version, if its writer has said."""
         return "".join(commit.get("operation") or "" for commit in self._table.history(1))
-
-    def oldest_commit(self) -> int:
-        return min((commit["version"] for commit in self._table.history()), default=self.version)
 
     def describe_partition(self, values: Any) -> list[list[Any]]:
         """As JSON: each column's field of the schema, and its value as text."""
@@ -102,6 +100,37 @@ class Snapshot:
                 f"{self._folder} is a Delta table with {', '.join(sorted(features))}, which a pass "
                 "cannot read. Write its rows out as plain Parquet, or to a table without that"
             )
+
+
+class Log:
+    """The versions in a log's names. Only they prove that one is gone, and no failed read does."""
+
+    def __init__(self, folder: Path) -> None:
+        try:
+            names = os.listdir(folder / "_delta_log")
+        except (FileNotFoundError, NotADirectoryError):
+            names = []
+        except OSError as error:
+            raise InvalidArgument(f"{folder} cannot be read as a Delta table: {error}") from error
+        entries = list(filter(None, map(_LOG_ENTRY.fullmatch, names)))
+        self.is_empty = not entries
+        self._checkpoints = [int(each[1]) for each in entries if each[2]]
+        self._oldest_commit = min(
+            (int(each[1]) for each in entries if not each[2]),
+            default=max(self._checkpoints, default=0),
+        )
+
+    def was_cleaned_of(self, version: int) -> bool:
+        oldest = self._oldest_commit
+        has_start = oldest == 0 or any(oldest - 1 <= each <= version for each in self._checkpoints)
+        return version < oldest or not has_start
+
+
+def without(files: Any, others: Any) -> Any:
+    """Both are tables of add actions."""
+    compute = arrow().compute
+    is_shared = compute.is_in(files["path"], others["path"].combine_chunks())
+    return files.filter(compute.invert(is_shared))
 
 
 def digest_of(files: Any) -> str:

@@ -41,6 +41,7 @@ class FileFeed(Feed):
         self._ended_at = 0  # The pass's items when this loop last saw it done.
         self._short_at: int | None = None  # Its items when they made no batch, with more to come.
         self._lost: set[Part] = set()  # To be searched for.
+        self._awaits_survey = False
         self._searched: set[Part] = set()
         self._search_after = 0.0
 
@@ -60,9 +61,10 @@ class FileFeed(Feed):
     def take(self, step: Step) -> Any | None:
         step._take(0)  # A step that never takes any uses all.
         faults = 0
-        while faults < _FAULTS_A_STEP and not self._lost:
+        while faults < _FAULTS_A_STEP and not self._lost and not self._awaits_survey:
             cut = self._cutter.cut(step)
-            if self._must_search(cut.faults):
+            self._awaits_survey = any(each.awaits_survey for each in cut.faults)
+            if self._awaits_survey or self._must_search(cut.faults):
                 break
             if cut.needs_items and (cut.batch is not None or not cut.items):
                 if self._offer(step, cut.items + self._batch_items) > cut.items:
@@ -96,7 +98,7 @@ class FileFeed(Feed):
     def _await_supply(self) -> None:
         supply = self._supply
         supply.check()
-        if self._lost:
+        if self._lost or self._awaits_survey:
             supply.look(lost={part.hash for part in self._lost})
             supply.await_items(whole_survey=True)
             self._searched |= self._lost
@@ -108,7 +110,7 @@ class FileFeed(Feed):
             supply.await_items(beyond=self._short_at)
         else:
             return
-        self._lost, self._short_at = set(), None
+        self._lost, self._short_at, self._awaits_survey = set(), None, False
         self._forget_files()
 
     def _await_more(self) -> bool:
@@ -199,6 +201,8 @@ class FileFeed(Feed):
         if self._worker.stopped or self._has_trained:
             return
         good = sum(path not in bad for path in self._source.paths)
+        if not good and self._ended_at and any(map(self._source.is_rewrite, bad.values())):
+            return
         # What is named of an emptied table is the commit that emptied it, which is no error.
         is_empty_table = isinstance(self._options, TablePass) and not self._source.paths
         if bad and not good and not is_empty_table:

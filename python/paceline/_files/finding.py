@@ -69,12 +69,46 @@ def find_files(options: FilePass, troubles: dict[Path, str], is_first: bool) -> 
         if absent and len(absent) == len(places):
             raise InvalidArgument(f"there is no file or folder {absent[0]!r}")
         troubles |= {Path(each): "is not there" for each in absent}
+        for each in places if len(places) > 1 else ():
+            if not os.path.exists(each) and not any(glob.iglob(_pattern(each)[0], recursive=True)):
+                troubles.setdefault(Path(each), "matches no file")
+    files, links = _list(places, troubles)
+    reals = _real_paths(files, links)
+    if any(_keys_in(real) != _keys_in(os.fspath(path)) for path, real in reals.items()):
+        # A file that came meanwhile may have been seen only by a link, and so in no partition or in
+        # the wrong one. A second listing has all the paths of the files that the first one saw.
+        seen = set(reals.values())
+        files, links = _list(places, troubles)
+        reals = _real_paths(files, links)
+        files = [file for file in files if reals[file.path] in seen]
+    return _without_links(files)
+
+
+def _real_paths(files: list[Found], links: set[Path]) -> dict[Path, str]:
+    real_folder = cache(os.path.realpath)
+
+    def real(path: Path) -> str:
+        folder, name = os.path.split(path)
+        return os.path.realpath(path) if path in links else os.path.join(real_folder(folder), name)
+
+    return {file.path: real(file.path) for file in files}
+
+
+def _keys_in(path: str) -> list[str]:
+    return [name for name in path.split(os.sep)[:-1] if "=" in name]
+
+
+def _list(places: list[str], troubles: dict[Path, str]) -> tuple[list[Found], set[Path]]:
+    """Every path to a file, and those among them that are links themselves."""
+    links: set[Path] = set()
     files: list[Found] = []
     logs = _Logs()
     for place in places:
         for path, folders in _paths_in(place, logs, troubles):
             try:
-                status = path.stat()
+                if stat.S_ISLNK((status := path.lstat()).st_mode):
+                    links.add(_absolute(path))
+                    status = path.stat()
             except FileNotFoundError:
                 if path.is_symlink():
                     troubles[_absolute(path)] = DANGLING
@@ -84,7 +118,7 @@ def find_files(options: FilePass, troubles: dict[Path, str], is_first: bool) -> 
                 continue
             if stat.S_ISREG(status.st_mode):
                 files.append(Found(_absolute(path), folders, status))
-    return _without_links(files)
+    return files, links
 
 
 def _absolute(path: Path) -> Path:
@@ -198,8 +232,8 @@ def _paths_in(
     if os.path.isdir(place):
         depth, matches = len(own), [place]
     else:
-        depth = len(list(itertools.takewhile(lambda name: name == glob.escape(name), own)))
-        matches = sorted(glob.glob(place, recursive=True))
+        pattern, depth = _pattern(place)
+        matches = sorted(glob.glob(pattern, recursive=True))
     for match in map(Path, matches):
         is_folder = match.is_dir()
         steps = [(match, is_folder), *((each, True) for each in match.parents)]
@@ -214,6 +248,17 @@ def _paths_in(
             committed, folder = logs.of(path.parent)
             if committed is None or folder / path.name in committed:
                 yield path, path.parent.parts[depth:]
+
+
+def _pattern(place: str) -> tuple[str, int]:
+    """For glob, with the count of its plain names. A folder that is there is no pattern."""
+    names, depth = Path(place).parts, 0
+    for name in names:
+        if name != glob.escape(name) and not os.path.isdir(Path(*names[: depth + 1])):
+            break
+        depth += 1
+    pattern = str(Path(*map(glob.escape, names[:depth]), *names[depth:]))
+    return pattern + os.sep * place.endswith(os.sep) if names else place, depth
 
 
 def _is_skipped(path: Path, is_folder: bool, troubles: dict[Path, str]) -> bool:

@@ -1,15 +1,15 @@
 """Plain files as the source of a pass. The workers share out the first read of each."""
 
-import math
 import os
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
 from paceline._files.data_file import DataFile, Pulse, Unusable, describe, stamp_of
+from paceline._files.failures import Failures
 from paceline._files.finding import DANGLING, Found, find_files
 from paceline._files.options import FilePass
-from paceline._files.reading import Reader
+from paceline._files.reading import Hashed, Reader
 from paceline._files.resting import RESTLESS, Rest, refuse_download
 from paceline._files.source import Part, Source, place_in_shuffle
 from paceline._files.survey import Findings, Halted, Message, Survey, encode, fault, shown
@@ -21,7 +21,6 @@ _CLAIMS_OFFERED = 16  # Other workers may have taken the first few by then.
 _SECONDS_BETWEEN_RENEWALS = 2.0
 _SECONDS_TO_DOUBT_A_CLAIM = 4.0
 _SHORTEST_NAP, _LONGEST_NAP = 0.005, 0.25
-_SECONDS_TO_READ_AGAIN = 60.0  # After an error of the file system.
 
 
 class Folder(Source):
@@ -31,13 +30,15 @@ class Folder(Source):
         self.place = str(options.files)
         self._options, self._rest = options, Rest()
         self._files: list[Found] | None = None  # In the order in which the pass is to take them.
-        self._reader = Reader(options, [])
+        self._hashed = Hashed()
+        self._reader = Reader(options, [], self._hashed)
         self._by_shown: dict[str, Path] = {}
         self._surveyed: set[int] = set()  # Stamps.
-        self._faulty_until: dict[int, float] = {}  # By stamp.
+        self._failures = Failures()
         self._restless: set[str] = set()
         self._changed: list[str] = []  # Paths, since the look.
-        self._first_version: int | None = None
+        self._rolled_back_at: int | None = None
+        self._named_before: set[tuple[str, int]] = set()  # This loop, or the latest rollback.
         self._kind = ""
         # Paths that were unfinished when the job began to await a whole listing.
         self._late: set[str] | None = None
@@ -47,12 +48,13 @@ class Folder(Source):
         files = find_files(self._options, troubles, is_first=self._files is None)
         if (seed := self._options.shuffle) is not None:
             files.sort(key=lambda file: place_in_shuffle(Path(*file.folders, file.path.name), seed))
-        self._files, self._reader = files, Reader(self._options, files)
+        self._files, self._reader = files, Reader(self._options, files, self._hashed)
         self._by_shown = {file.shown: file.path for file in files}
         earlier_troubles = self.troubles
         self.troubles = {shown(path): cause for path, cause in troubles.items()}
         self.paths = [file.shown for file in files if file.status.st_size]
         self._rest.look(files)
+        self._failures.look(file.stamp for file in files)
         self._changed = []
         restless = set(self._restless)
         self._note_unfinished()
@@ -60,9 +62,13 @@ class Folder(Source):
         return has_faults or self._surveyed != {each.stamp for each in self._ready()}
 
     def survey(self, survey: Survey) -> None:
+        self._reader.verify_wanted(survey.check)
         findings = survey.ask()
-        if self._first_version is None:
-            self._first_version = findings.version
+        if self._rolled_back_at != survey.rolled_back_at:
+            # A rollback makes the job forget the faults that it was told of.
+            self._rolled_back_at, self._failures = survey.rolled_back_at, Failures()
+            self._named_before = {each.key for each in findings.named}
+        self._end_needless_rests(survey)
         self._tell_of_faults(survey, findings)
         try:
             self._read_unknown(survey)
@@ -77,13 +83,21 @@ class Folder(Source):
         return self._reader.open(part, self._by_shown.get(part.path, Path(part.path)))
 
     def distrust(self, part: Part) -> None:
-        until = time.monotonic() + _SECONDS_TO_READ_AGAIN
-        self._faulty_until[part.stamp] = max(until, self._faulty_until.get(part.stamp, 0))
+        self._failures.note(part.stamp, is_proved_bad=False)
+
+    def _end_needless_rests(self, survey: Survey) -> None:
+        """A file that the job knows as it is has rested before."""
+        stamps = [file.stamp for file in self._files or () if self._rest.is_unfinished(file)]
+        for first in range(0, len(stamps), _STAMPS_A_QUESTION):
+            asked = stamps[first : first + _STAMPS_A_QUESTION]
+            for stamp, state in zip(asked, survey.ask(asked).states, strict=True):
+                if state == "k":
+                    self._rest.note_rested(stamp)
 
     def _is_ready(self, file: Found) -> bool:
         """An empty file has nothing to train, and leaves its path unused."""
-        is_faulty = time.monotonic() < self._faulty_until.get(file.stamp, 0)
-        return file.status.st_size > 0 and not is_faulty and not self._rest.is_unfinished(file)
+        is_due = self._failures.is_due(file.stamp)
+        return file.status.st_size > 0 and is_due and not self._rest.is_unfinished(file)
 
     def _ready(self) -> list[Found]:
         return list(filter(self._is_ready, self._files or ()))
@@ -161,16 +175,16 @@ class Folder(Source):
     def _note_faults_of_others(self, findings: Findings) -> None:
         """Each loop tries again what was faulty before it began, since its options may differ."""
         for named in findings.named:
-            is_fresh = named.version > (self._first_version or 0)
+            is_fresh = named.key not in self._named_before
             if named.is_unusable and is_fresh and not named.is_passing:
-                self._faulty_until[named.stamp] = math.inf
+                self._failures.note(named.stamp, is_proved_bad=True)
 
     def _adopt_kind(self, findings: Findings) -> bool:
         """Returns whether files were read as another kind than the pass turns out to be over."""
         before, self._kind = self._kind, findings.kind or self._reader.likely_kind
         if before in ("", self._kind):
             return False
-        self._faulty_until.clear()
+        self._failures = Failures()
         return True
 
     def _claim(self, survey: Survey, free: list[Found]) -> list[Found]:
@@ -203,19 +217,18 @@ class Folder(Source):
         is_young = self._rest.is_young(file)
         try:
             refuse_download(file)
-            reading, summary = self._reader.read_through(file, self._kind, with_former_keys, pulse)
-            is_whole, until = not summary.ends_in_mid_line, 0.0
+            reading = self._reader.read_through(file, self._kind, with_former_keys, pulse)
+            is_whole = True
         except (Unusable, OSError) as error:
             is_passing = isinstance(error, OSError)
             reading, is_whole = fault(file.shown, describe(error), file.stamp, is_passing), False
-            until = time.monotonic() + _SECONDS_TO_READ_AGAIN if is_passing else math.inf
         if not _is_as_found(file):
             self._changed.append(file.shown)
         elif is_young and not is_whole:
             self._rest.note_unfinished(file)
         else:
-            if until:
-                self._faulty_until[file.stamp] = until
+            if not is_whole:
+                self._failures.note(file.stamp, is_proved_bad=not reading["is_passing"])
             yield reading
 
     def _tell(self, survey: Survey, **news: object) -> list[int]:

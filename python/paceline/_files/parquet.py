@@ -1,5 +1,6 @@
 """Parquet files, whose pieces are row groups."""
 
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -21,11 +22,11 @@ def arrow() -> Any:
 
 
 @contextmanager
-def _damage(what: str) -> Iterator[None]:
-    damage = OSError, ValueError, arrow().ArrowException
+def damage(what: str) -> Iterator[None]:
+    errors = OSError, ValueError, arrow().ArrowException
     try:
         yield
-    except damage as error:
+    except errors as error:
         if isinstance(error, MemoryError) or getattr(error, "errno", None):
             raise
         words = "".join(each if each.isprintable() else " " for each in str(error))
@@ -33,17 +34,19 @@ def _damage(what: str) -> Iterator[None]:
 
 
 def footer_of(path: Path) -> Any:
-    with _damage("is not a whole Parquet file"):
+    with damage("is not a whole Parquet file"):
         return arrow().parquet.read_metadata(path)
 
 
 def schema_of(footer: Any) -> Any:
-    with _damage("is not a whole Parquet file"):
+    with damage("is not a whole Parquet file"):
         return footer.schema.to_arrow_schema()
 
 
 class Parquet(DataFile):
     """`columns` are those to read, or None for all."""
+
+    int96_unit = "ns"  # Of Spark's timestamps, as in pyarrow.
 
     def __init__(self, path: Path, columns: Sequence[str] | None) -> None:
         super().__init__(path)
@@ -51,7 +54,17 @@ class Parquet(DataFile):
         self.names: list[str] = schema_of(footer).names
         self.sizes = [footer.row_group(group).num_rows for group in range(footer.num_row_groups)]
         self.constants: dict[str, Any] = {}  # Scalars, for columns that the file does not store.
+        self.order: list[str] = []  # For its own columns, if these are they.
         self._columns = columns
+        self._stored = self.names if columns is None else self._choose(columns)
+        for name, count in Counter(self._stored).items():
+            if count > 1:
+                raise Unusable(f"has {count} columns named {name!r}")
+        leaves = map(footer.schema.column, range(footer.num_columns))
+        times = [f"{leaf.path}." for leaf in leaves if leaf.physical_type == "INT96"]
+        self._with_int96 = [
+            name for name in self._stored if any(each.startswith(f"{name}.") for each in times)
+        ]
 
     @property
     def piece(self) -> int:
@@ -61,7 +74,7 @@ class Parquet(DataFile):
     def check(self, pulse: Pulse) -> None:
         """Decodes every column. Raises Unusable if one is damaged."""
         for group, size in enumerate(self.sizes):
-            with self._open(group) as file:
+            with self._open(group, self.int96_unit) as file:
                 rows = 0
                 for batch in file.iter_batches(_CHECKED_ROWS, [group], use_threads=False):
                     pulse()
@@ -70,26 +83,44 @@ class Parquet(DataFile):
                 raise Unusable(f"is damaged in row group {group}: it has {rows} rows of {size}")
 
     def read(self, piece: int) -> Any:
-        pa, columns, rows = arrow(), self._columns, self.sizes[piece]
-        stored = None if columns is None else [name for name in self.names if name in columns]
-        with self._open(piece) as file:
-            table = file.read_row_group(piece, stored, use_threads=False)
+        table = self._decode(piece, self._stored, self.int96_unit)
+        if self._with_int96 and self.int96_unit == "ns":
+            table = _without_overflows(table, self._decode(piece, self._with_int96, "us"))
+        table = self._complete(table, self.sizes[piece])
+        schema = arrow().schema(map(_roomy, table.schema), table.schema.metadata)
+        return arrow().table(list(map(_cast, table.columns, schema.types)), schema=schema)
+
+    def _choose(self, columns: Sequence[str]) -> list[str]:
+        """Those of its own names that it must read."""
+        return [name for name in self.names if name in columns]
+
+    def _decode(self, piece: int, names: list[str], int96_unit: str) -> Any:
+        with self._open(piece, int96_unit) as file:
+            chosen = None if names == self.names else names
+            return file.read_row_group(piece, chosen, use_threads=False)
+
+    def _complete(self, table: Any, rows: int) -> Any:
+        """Gives the stored columns of a piece those that a batch has."""
+        pa, columns = arrow(), self._columns
+        if sorted(self.order) == sorted(table.column_names):
+            table = table.select(self.order)
         added = {
             name: pa.repeat(value, rows) if value.is_valid else pa.nulls(rows, value.type)
             for name, value in self.constants.items()
             if name not in table.column_names
         }
         fields = [*table.schema, *(pa.field(name, array.type) for name, array in added.items())]
-        schema = pa.schema(map(_roomy, fields), table.schema.metadata)
-        arrays = [*table.columns, *added.values()]
-        table = pa.table(list(map(_cast, arrays, schema.types)), schema=schema)
+        schema = pa.schema(fields, table.schema.metadata)
+        table = pa.table([*table.columns, *added.values()], schema=schema)
         return table if columns is None else table.select(columns)
 
     @contextmanager
-    def _open(self, group: int) -> Iterator[Any]:
+    def _open(self, group: int, int96_unit: str) -> Iterator[Any]:
         with (
-            _damage(f"is damaged in row group {group}"),
-            arrow().parquet.ParquetFile(self.path, page_checksum_verification=True) as file,
+            damage(f"is damaged in row group {group}"),
+            arrow().parquet.ParquetFile(
+                self.path, page_checksum_verification=True, coerce_int96_timestamp_unit=int96_unit
+            ) as file,
         ):
             yield file
 
@@ -111,10 +142,33 @@ class Parquet(DataFile):
         if len(slices) == 1:
             return slices[0].combine_chunks()
         with suppress(pa.ArrowException):
-            return pa.concat_tables(slices, promote_options="permissive").combine_chunks()
+            joined = pa.concat_tables(slices, promote_options="permissive")
+            fields = (
+                field for each in slices if each.schema != joined.schema for field in each.schema
+            )
+            if not any(_rounds(each.type, joined.field(each.name).type) for each in fields):
+                return joined.combine_chunks()
         with suppress(pa.ArrowException):
             return pa.concat_tables(_alike(slices), promote_options="permissive").combine_chunks()
         return None
+
+
+def _without_overflows(table: Any, in_micros: Any) -> Any:
+    """Nanoseconds reach only from 1677 to 2262, and pyarrow wraps other times around."""
+    for field, column in zip(in_micros.schema, in_micros.columns, strict=True):
+        if not table[field.name].cast(field.type, safe=False).equals(column):
+            table = table.set_column(table.schema.get_field_index(field.name), field, column)
+    return table
+
+
+def _rounds(kind: Any, wider: Any) -> bool:
+    """pyarrow promotes decimals to floats with no check of their values."""
+    types = arrow().types
+    if types.is_struct(kind):
+        return any(_rounds(each.type, wider.field(each.name).type) for each in kind)
+    if types.is_nested(kind):
+        return _rounds(kind.field(0).type, wider.field(0).type)
+    return bool(types.is_decimal(kind) and types.is_floating(wider))
 
 
 def _cast(column: Any, kind: Any) -> Any:

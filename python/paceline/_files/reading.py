@@ -2,14 +2,17 @@
 
 The details of a Parquet part have the values of all its "folders", the keys of those that are
 "below" the pass's place, those that are "integers", and the schema of the chosen columns that are
-"absent" from it. Those of text say whether its pieces must be read "in_order".
+"absent" from it, unless it "lacks_many". Those of text say whether its pieces must be read
+"in_order".
 """
 
 import base64
 import hashlib
 import json
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
+from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -21,6 +24,7 @@ from paceline._files.data_file import (
     Pulse,
     Summary,
     Unusable,
+    Unverified,
     blocks_of,
     stamp_of,
 )
@@ -42,14 +46,27 @@ from paceline._files.text import Text, summarize_text
 
 # The kind of a pass's files is that of most bytes among so many of the largest.
 _FILES_WEIGHED = 256
+_BYTES_OF_ABSENT = 6 << 10  # The job keeps 16 KiB of a part, with its path.
+_BYTES_TO_HASH_IN_A_STEP = 16 << 20  # Other workers may be waiting for that step.
 _CHANGED = "has changed since the pass took it in"
+
+
+@dataclass
+class Hashed:
+    """What one loop has learnt of files, by their stamps."""
+
+    marks: dict[int, str] = field(default_factory=dict)  # Hashes of their ends.
+    has_hash: dict[tuple[int, bytes], bool] = field(default_factory=dict)
+    errors: dict[int, OSError] = field(default_factory=dict)  # Each survey tries these again.
+    wanted: dict[Part, Path] = field(default_factory=dict)  # Of the next survey.
 
 
 class Reader:
     """For the files of one listing."""
 
-    def __init__(self, options: FilePass, files: list[Found]) -> None:
-        self._options, self._files = options, files
+    def __init__(self, options: FilePass, files: list[Found], hashed: Hashed) -> None:
+        self._options, self._files, self._hashed = options, files, hashed
+        self._marks = hashed.marks
         self._types: dict[str, Any] = {}  # Of the columns of the files before `_unsearched`.
         self._unsearched = 0
 
@@ -64,9 +81,7 @@ class Reader:
                 weights[kind_of(file.path)] += file.status.st_size
         return max(weights, key=lambda kind: weights[kind])
 
-    def read_through(
-        self, file: Found, kind: str, with_former_keys: bool, pulse: Pulse
-    ) -> tuple[Message, Summary]:
+    def read_through(self, file: Found, kind: str, with_former_keys: bool, pulse: Pulse) -> Message:
         """Gives a Reading. Raises Unusable or OSError unless all of the file can be trained."""
         path, name = file.path, file.path.name
         if (own_kind := kind_of(path)) == TEXT and self._options.columns is not None:
@@ -90,13 +105,22 @@ class Reader:
         name = f"{short(name)}#{summary.hash.hex()}#1"
         hashes = b"".join([summary.hash, *summary.aliases])
         source = {"hash": encode(hashes), "opening": summary.opening, "stamp": file.stamp}
-        return reading(name, file.shown, summary.items, details, **source) | former, summary
+        return reading(name, file.shown, summary.items, details, **source) | former
 
     def open(self, part: Part, path: Path) -> DataFile:
         """Hashes the file again unless its stamp is the part's."""
         details, header = part.details, self._options.header
-        stamp = stamp_of(path, path.stat())
-        if stamp != part.stamp and self._hash_again(path, details) != part.hash:
+        stamp, hashed = stamp_of(path, status := path.stat()), self._hashed
+        if stamp != part.stamp and (stamp, part.hash) not in hashed.has_hash:
+            size = status.st_size if "folders" in details else part.items
+            if size <= _BYTES_TO_HASH_IN_A_STEP:
+                self._verify(part, path, stamp, lambda: None)
+            elif stamp in hashed.errors:
+                raise hashed.errors[stamp]
+            else:
+                hashed.wanted[part] = path
+                raise Unverified
+        if not hashed.has_hash.get((stamp, part.hash), True):
             raise Unusable(_CHANGED)
         file: DataFile
         if "folders" in details:
@@ -113,10 +137,25 @@ class Reader:
             raise Changed
         return file
 
-    def _hash_again(self, path: Path, details: Message) -> bytes:
-        if "folders" in details:
-            return _hash_parquet(path, [details["partition"]], lambda: None)[0]
-        return summarize_text(path, self._options.header, lambda: None).hash
+    def verify_wanted(self, pulse: Pulse) -> None:
+        """Hashes the files that were too large for `open` to."""
+        hashed = self._hashed
+        for part, path in hashed.wanted.copy().items():
+            stamp = 0
+            try:
+                self._verify(part, path, stamp := stamp_of(path, path.stat()), pulse)
+                del hashed.wanted[part]
+            except OSError as error:
+                hashed.errors[stamp] = error
+
+    def _verify(self, part: Part, path: Path, stamp: int, pulse: Pulse) -> None:
+        digest = b""
+        with suppress(Unusable):
+            if "folders" in (details := part.details):
+                digest = _hash_parquet(path, [details["partition"]], pulse)[0]
+            else:
+                digest = summarize_text(path, self._options.header, pulse).hash
+        self._hashed.has_hash[stamp, part.hash] = digest == part.hash
 
     def _read_parquet(self, file: Found, pulse: Pulse) -> tuple[Summary, Message]:
         parquet = Parquet(file.path, self._options.columns)
@@ -125,22 +164,67 @@ class Reader:
         details: Message = {"folders": folders, "below": list(below), "partition": partition}
         details["integers"] = sorted(self._integer_keys & folders.keys())
         if absent := self._absent_types(parquet, details):
-            details["absent"] = encode(arrow().schema(absent).serialize().to_pybytes())
+            schema = encode(arrow().schema(absent).serialize().to_pybytes())
+            details |= (
+                {"absent": schema} if len(schema) < _BYTES_OF_ABSENT else {"lacks_many": True}
+            )
         parquet.check(pulse)
         rows = sum(parquet.sizes)
-        own, *aliases = _hash_parquet(file.path, [partition, *file.wider_partitions], pulse)
+        partitions = [partition, *file.wider_partitions, *self._partition_as_read(file)]
+        own, *aliases = _hash_parquet(file.path, partitions, pulse)
         return Summary(own, rows, rows, parquet.piece, aliases=aliases), details
+
+    def _partition_as_read(self, file: Found) -> list[Partition]:
+        """Without the keys that `columns` leaves out, so that a move between such folders makes no
+        file new. Equal files that lie in two of them at once are both rows of the table."""
+        if (columns := self._options.columns) is None:
+            return []
+        unread = values_in(file.folders).keys() - set(columns)
+        if not unread:
+            return []
+        twins = self._by_mark.get(self._marks.get(file.stamp, ""), ())
+        if any(each.partition != file.partition and each.path.exists() for each in twins):
+            return []
+        return [{key: value for key, value in file.partition.items() if key not in unread}]
+
+    @cached_property
+    def _by_mark(self) -> dict[str, list[Found]]:
+        """The files that have another's size."""
+        sizes, files = Counter(file.status.st_size for file in self._files), defaultdict(list)
+        for file in self._files:
+            if sizes[file.status.st_size] > 1:
+                with suppress(OSError):
+                    if file.stamp not in self._marks:
+                        self._marks[file.stamp] = mark_of(file.path)
+                    files[self._marks[file.stamp]].append(file)
+        return files
 
     def _complete(self, parquet: Parquet, details: Message) -> Parquet:
         """Adds the columns that its folders give, and nulls for those of other files."""
         pa, columns = arrow(), self._options.columns
         for key, value in details["folders"].items():
-            if key in (details["below"] if columns is None else columns):
-                kind = pa.int32() if key in details["integers"] else pa.string()
+            # An earlier loop, which was given another level of the table, may have taken it in.
+            if key in ({*details["below"], *self._keys_below} if columns is None else columns):
+                has_texts = key in self._keys_below and key not in self._integer_keys
+                kind = pa.int32() if key in details["integers"] and not has_texts else pa.string()
                 parquet.constants[key] = pa.scalar(value, pa.string()).cast(kind)
         for name, kind in self._absent_types(parquet, details).items():
             parquet.constants[name] = pa.scalar(None, kind)
+        if columns is None:
+            parquet.order = self._first_names
         return parquet
+
+    @cached_property
+    def _keys_below(self) -> set[str]:
+        return {key for each in {file.folders for file in self._files} for key in values_in(each)}
+
+    @cached_property
+    def _first_names(self) -> list[str]:
+        """pyarrow gives a folder's columns in the order of its first file's."""
+        for path in sorted((file.path for file in self._files), key=str):
+            with suppress(OSError, Unusable):
+                return list(schema_of(footer_of(path)).names)
+        return []
 
     def _absent_types(self, parquet: Parquet, details: Message) -> dict[str, Any]:
         chosen = self._options.columns or ()
@@ -153,6 +237,8 @@ class Reader:
         for name in absent:
             if name not in types and has_some:
                 types[name] = self._type_elsewhere(name)
+            if types.get(name) is None and details.get("lacks_many"):
+                types[name] = arrow().null()  # The files that had it are gone.
             if types.get(name) is None:
                 raise Unusable(f"has no column {name!r}, only {', '.join(parquet.names)}")
         return {name: types[name] for name in absent}

@@ -1,16 +1,21 @@
-"""Tells which files may still be being written. Only plain text cannot show that it is whole."""
+"""Tells which files may still be being written. Text cannot show that it is whole.
+
+Nor can compressed text, since bgzip and pbzip2 write many streams, each of which might be the last.
+"""
 
 import os
 import re
 import time
 from contextlib import suppress
+from typing import ClassVar
 
 from paceline._files.data_file import Unusable
 from paceline._files.finding import Found
 from paceline._files.formats import TEXT, kind_of
-from paceline._files.unpacking import unpacker_of
 
 REST_SECONDS = 10.0
+# A file server stamps writes by its own clock, so a time this recent does not prove a rest.
+_SECONDS_OF_SKEW = 900.0
 RESTLESS = (
     "is still being written. A pass does not follow a file that grows: give it only finished "
     "files, such as a log's rotated ones"
@@ -23,9 +28,11 @@ _DOWNLOAD = re.compile(r"\.(?!(19|20)\d{6}$)[0-9a-fA-F]{8}$")
 class Rest:
     """Watches the files of one listing after another."""
 
+    # Stamps whose times do not prove it. All loops share them, so that no epoch waits again.
+    _rested: ClassVar[set[int]] = set()
+
     def __init__(self) -> None:
         self._quiet_since: dict[int, float] = {}  # By stamp, for those that have not rested.
-        self._rested: set[int] = set()  # Stamps with a time in the future.
         self._awaited_since: dict[str, float] = {}  # By path.
         self._unfinished: set[int] = set()  # Stamps of young files that were found wanting.
 
@@ -33,16 +40,20 @@ class Rest:
         now, earlier = time.time(), self._quiet_since
         self._quiet_since = {}
         for file in files:
-            if now - file.status.st_mtime >= REST_SECONDS or file.stamp in self._rested:
+            age = now - file.status.st_mtime
+            if age >= REST_SECONDS + _SECONDS_OF_SKEW or file.stamp in self._rested:
                 continue
-            # The writer's clock may be ahead of ours.
-            since = earlier.get(file.stamp, min(now, file.status.st_mtime))
+            if file.stamp in earlier:
+                since = earlier[file.stamp]
+            elif _cannot_show_its_end(file):
+                self._unfinished.add(file.stamp)
+                since = now if file.status.st_size else now - max(age, 0)
+            else:
+                since = now - max(age, 0)
             if now - since < REST_SECONDS:
                 self._quiet_since[file.stamp] = since
             else:
                 self._rested.add(file.stamp)
-            if file.stamp not in earlier and _cannot_show_its_end(file):
-                self._unfinished.add(file.stamp)
         self._unfinished &= self._quiet_since.keys()
         self._awaited_since = {
             file.shown: self._awaited_since.get(file.shown, now)
@@ -52,6 +63,11 @@ class Rest:
 
     def is_young(self, file: Found) -> bool:
         return file.stamp in self._quiet_since
+
+    def note_rested(self, stamp: int) -> None:
+        self._rested.add(stamp)
+        self._unfinished.discard(stamp)
+        self._quiet_since.pop(stamp, None)
 
     def note_unfinished(self, file: Found) -> None:
         """It is left alone until it changes or has rested."""
@@ -80,5 +96,5 @@ def _cannot_show_its_end(file: Found) -> bool:
     with suppress(OSError, Unusable), file.path.open("rb", buffering=0) as opened:
         # A download in ranges leaves holes, whose zeros Parquet may well take for values.
         has_holes = os.lseek(opened.fileno(), 0, os.SEEK_HOLE) < file.status.st_size
-        return has_holes or (kind_of(file.path) == TEXT and unpacker_of(file.path) is None)
+        return has_holes or kind_of(file.path) == TEXT
     return False

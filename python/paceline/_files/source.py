@@ -82,12 +82,17 @@ class Source(ABC):
     def open(self, part: Part) -> DataFile:
         """Raises Unusable or OSError unless it finds the very examples that the part stands for.
 
-        Raises Changed if the file changed meanwhile, so that only another try can tell.
+        Raises Changed if the file changed meanwhile, so that only another try can tell, and
+        Unverified if only the next survey can.
         """
 
     def distrust(self, part: Part) -> None:
         """The part has been set aside. Offering the same file again would only fail again."""
         return
+
+    def is_rewrite(self, cause: str) -> bool:
+        """Whether a file that is named for this cause only replaces others, and is not bad."""
+        return False
 
 
 def place_in_shuffle(name: str | os.PathLike[str], seed: int) -> bytes:

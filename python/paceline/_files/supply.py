@@ -43,7 +43,7 @@ class Supply:
         self._survey: Survey | None = None
         self._halt: weakref.finalize[[], Supply] | None = None
         self._look_seconds = 0.0
-        self._first_version = 0
+        self._named_before: set[tuple[str, int]] | None = None  # As of its first survey.
         self._names_read = 0  # Of the survey's.
         self._has_told_of_wait = False
         self.bad: dict[str, str] = {}  # The files that this loop has named, with the causes.
@@ -139,11 +139,13 @@ class Supply:
         """Names the files that the job has not taken, and raises what the survey has raised."""
         if (survey := self._survey) is None:
             return
-        self._first_version = self._first_version or survey.first_version
-        for named in survey.named[self._names_read :]:
+        unread = survey.named[self._names_read :]
+        if self._named_before is None:
+            self._named_before = survey.named_before
+        for named in unread:
             self._names_read += 1
             # What was unusable before this loop is tried again, and may have been mended.
-            is_stale = named.is_unusable and named.version <= self._first_version
+            is_stale = named.is_unusable and named.key in (self._named_before or ())
             if not is_stale and not named.is_retired:
                 self.name_bad(named.path, named.cause)
         if (error := survey.error) is None:

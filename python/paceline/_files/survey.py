@@ -21,6 +21,7 @@ _SECONDS_BETWEEN_PEEKS = 0.5
 _SECONDS_TO_STOP = 5.0  # It may be waiting for servers that are down.
 _NO_NAMES = 2**63
 _NAME_BYTES = 200
+_BYTES_BESIDE_TEXTS = 32
 
 
 class Halted(Exception):
@@ -37,11 +38,18 @@ class Named:
     is_unusable: bool  # And not just set aside.
     is_passing: bool  # Another worker may be able to read it.
     is_retired: bool
-    version: int
+    version: int  # It may be of another job, whose checkpoint this one was restored from.
+    size: int  # About as many bytes as the job keeps of it.
+
+    @property
+    def key(self) -> tuple[str, int]:
+        """It changes whenever the file is named anew."""
+        return self.path, self.version
 
     @staticmethod
     def parse(named: Message) -> "Named":
         source = named["part"]["source"]
+        texts = named["part"]["name"], source["path"], source["details"], named["cause"]
         return Named(
             source["path"],
             int(source["stamp"]),
@@ -50,6 +58,7 @@ class Named:
             named["is_passing"],
             named["is_retired"],
             int(named["version"]),
+            len("".join(texts).encode()) + _BYTES_BESIDE_TEXTS,
         )
 
 
@@ -104,6 +113,9 @@ class Survey:
         self.rolled_back_at, self.lost = rolled_back_at, list(lost)
         self.findings = Findings()  # The latest.
         self.named: list[Named] = []  # It only grows.
+        self.bytes_set_aside = 0  # Of those that await the operator.
+        self.named_before: set[tuple[str, int]] | None = None  # The keys in its first answer.
+        self._heard: set[Named] = set()
         self.is_urgent = False  # The loop has no items to train.
         self.error: BaseException | None = None
         self.first_version = 0  # Of the job, when it began.
@@ -155,7 +167,12 @@ class Survey:
             self._most_open_parts = max(_MOST_OPEN_PARTS, findings.open_parts + 1)
         self.first_version = self.first_version or findings.version
         self._named_after = findings.version
-        self.named += findings.named
+        if self.named_before is None:
+            self.named_before = {each.key for each in findings.named}
+        new = [each for each in findings.named if each not in self._heard]
+        self._heard.update(new)
+        self.bytes_set_aside += sum(it.size for it in new if not (it.is_unusable or it.is_retired))
+        self.named += new
         return findings
 
     def tell(self, **news: object) -> list[int]:

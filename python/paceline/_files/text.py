@@ -82,24 +82,31 @@ class Text(DataFile):
 def summarize_text(path: Path, header: bool, pulse: Pulse) -> Summary:
     """Raises Unusable unless all of it can be trained."""
     digest, start, end, items, lines = hashlib.sha256(), b"", b"", 0, 0
+    opening = 0
     for data in _pieces_of(path):
         pulse()
         digest.update(data)
         _decode(data, items == 0, header)
-        if len(start.partition(b"\n")[2]) < _OPENING_BYTES:
-            start += data[: data.find(b"\n") + 1 + _OPENING_BYTES]
+        if not opening:
+            opening = _opening_of(start := start + data)
         end, items, lines = data[-1:] or end, items + len(data), lines + data.count(b"\n")
-    opening = start.partition(b"\n")[2][:_OPENING_BYTES]
     ends_in_mid_line = end not in (b"", b"\n")
     return Summary(
         digest.digest()[:HASH_BYTES],
         items,
         lines + ends_in_mid_line,
         min(items, _PIECE_BYTES),
-        number_of(opening) if len(opening) == _OPENING_BYTES else 0,
+        opening,
         unpacker_of(path) is not None,
-        ends_in_mid_line,
     )
+
+
+def _opening_of(start: bytes) -> int:
+    """A hash of the 4 KiB after the first line, or of the second line if that is longer."""
+    rest = start.partition(b"\n")[2]
+    if len(rest) < _OPENING_BYTES:
+        return 0
+    return number_of(rest[: max(len(rest.partition(b"\n")[0]), _OPENING_BYTES)])
 
 
 def cut(size: int, most: int) -> list[int]:

@@ -15,7 +15,6 @@ Cause: Parquet.join (python/paceline/_files/parquet.py) trusts
   with no check. Only the second attempt, `_alike`, compares the values.
 """
 
-# Open: wrong answer.
 from decimal import Decimal
 
 import pyarrow as pa

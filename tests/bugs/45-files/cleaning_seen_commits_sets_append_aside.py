@@ -13,7 +13,6 @@ Cause: DeltaSource._change (python/paceline/_files/delta.py) compares two snapsh
   gap if the earlier cannot be built.
 """
 
-# Open: broken promise.
 import pyarrow as pa
 from deltalake import DeltaTable, write_deltalake
 

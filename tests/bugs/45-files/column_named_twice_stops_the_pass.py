@@ -11,7 +11,6 @@ Cause: Parquet.read (python/paceline/_files/parquet.py) ends in `table.select(co
   KeyError is no Unusable.
 """
 
-# Open: crash.
 import pyarrow as pa
 import pyarrow.parquet as pq
 

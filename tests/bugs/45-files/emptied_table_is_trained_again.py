@@ -20,7 +20,6 @@ Cause: Deletes.after_commit and owed_to (python/paceline/_files/delta_deletes.py
   first append pays the whole debt. For --gap, owed_to uses the range only for a partition that has
   no rows at all after the gap.
 """
-# Open: wrong answer.
 # Variants: --no-counts --gap
 
 import sys

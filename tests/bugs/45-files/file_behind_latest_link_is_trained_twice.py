@@ -16,7 +16,6 @@ Cause: find_files and _one_a_partition (python/paceline/_files/finding.py) know 
   partition values, so another hash.
 """
 
-# Open: wrong answer.
 import threading
 import time
 

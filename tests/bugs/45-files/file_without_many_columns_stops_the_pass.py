@@ -14,7 +14,6 @@ Cause: Reader._read_parquet (python/paceline/_files/reading.py) puts the schema 
   (src/core/protocol/ledger/file_rules.cc) refuses over 16 KiB, and with that the whole survey.
 """
 
-# Open: crash.
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq

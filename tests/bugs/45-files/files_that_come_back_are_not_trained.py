@@ -13,7 +13,6 @@ Cause: Folder.distrust (python/paceline/_files/folder.py) leaves a set-aside par
   that stamp.
 """
 
-# Open: broken promise.
 import threading
 
 import numpy as np

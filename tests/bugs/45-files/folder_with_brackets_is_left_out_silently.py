@@ -12,7 +12,6 @@ Cause: python/paceline/_files/finding.py:find_files counts a place as absent onl
   glob.escape.
 """
 
-# Open: lost data.
 import gzip
 import os
 

@@ -12,7 +12,6 @@ Cause: python/paceline/_files/text.py hashes an opening of 4 KiB (_OPENING_BYTES
   is less than one row.
 """
 
-# Open: lost data.
 import gzip
 
 import numpy as np

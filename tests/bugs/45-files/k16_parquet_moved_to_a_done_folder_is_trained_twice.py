@@ -10,7 +10,6 @@ Cause: a file's hash in python/paceline/_files covers all its partition values, 
   `columns=` leaves out.
 """
 
-# Open: wrong answer.
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq

@@ -11,7 +11,6 @@ Promise: docs/data.md (The contract) sends data whose old rows come in new files
 Cause: python/paceline/_files/delta_deletes.py:Deletes.after_commit notes a debt only for a
   partition that is left with no rows.
 """
-# Open: wrong answer.
 # Variants: --overwrite
 
 import sys

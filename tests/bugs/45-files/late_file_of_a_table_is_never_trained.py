@@ -15,7 +15,6 @@ Cause: DeltaSource._read (python/paceline/_files/delta.py) sends a fault with no
   src/core/protocol/ledger/surveys.cc), and this file has none.
 """
 
-# Open: lost data.
 from contextlib import suppress
 
 import numpy as np

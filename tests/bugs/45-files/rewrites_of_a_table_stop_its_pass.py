@@ -16,7 +16,6 @@ Cause: Judge::TakeLogged (src/core/protocol/ledger/file_rules.cc) keeps a whole 
   advance once the pass has 15 MB.
 """
 
-# Open: crash.
 import contextlib
 import io
 import uuid

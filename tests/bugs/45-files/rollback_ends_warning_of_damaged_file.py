@@ -12,7 +12,6 @@ Cause: Folder._faulty_until (python/paceline/_files/folder.py) outlasts the roll
   in no later survey.
 """
 
-# Open: broken promise.
 import math
 import os
 import threading

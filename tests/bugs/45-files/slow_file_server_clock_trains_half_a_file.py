@@ -11,7 +11,6 @@ Promise: D14 (data#files-that-are-being-written: plain text must rest for ten se
 Cause: python/paceline/_files/resting.py, Rest.look: `now - st_mtime >= REST_SECONDS`
 """
 
-# Open: wrong answer.
 import os
 import threading
 import time

@@ -15,7 +15,6 @@ Cause: Parquet._open (python/paceline/_files/parquet.py) gives no `coerce_int96_
   DeltaSource.open (python/paceline/_files/delta.py) does not cast a file's columns to the table's
   schema.
 """
-# Open: wrong answer.
 # Variants: --units --files
 
 import sys

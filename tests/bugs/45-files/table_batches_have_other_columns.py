@@ -16,7 +16,6 @@ Cause: DeltaSource.open (python/paceline/_files/delta.py) only adds absent top-l
   Parquet.read (python/paceline/_files/parquet.py) puts after the stored ones. Nothing fits a piece
   to the table's schema.
 """
-# Open: wrong answer.
 # Variants: --nested
 
 import sys

@@ -15,7 +15,6 @@ Cause: DeltaSource.look (python/paceline/_files/delta.py) takes the existence of
   that of a table.
 """
 
-# Open: crash.
 import shutil
 import threading
 import time

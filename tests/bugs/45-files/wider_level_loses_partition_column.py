@@ -14,7 +14,6 @@ Cause: Reader._complete (python/paceline/_files/reading.py) adds the keys in det
   place.
 """
 
-# Open: wrong answer.
 from collections import Counter
 
 import pyarrow as pa

@@ -12,6 +12,7 @@
 #include "core/protocol/ledger/named_files.h"
 #include "core/protocol/ledger/pass_files.h"
 #include "core/protocol/ledger/pass_parts.h"
+#include "core/protocol/ledger/rules.h"
 #include "paceline/errors.h"
 
 namespace paceline {
@@ -83,6 +84,9 @@ class Judge {
     if (former == FormerMatch::kPath) return Name(pb::NamedFile::SET_ASIDE, reading, kKnownPath);
     if (former == FormerMatch::kNone) Append(reading.part());
   }
+
+  // A file of a log is offered again if its rows could not be counted at first.
+  void ForgetFault(const pb::Reading& reading) { WithdrawFault(reading.part().source().path()); }
 
   // One for each cause, so that a folder which is moved does not push all other events out.
   std::vector<std::string> Finish() {
@@ -311,10 +315,13 @@ std::vector<std::string> TakeReadings(pb::PassRecord& pass, std::span<const pb::
 }
 
 std::vector<std::string> TakeAdvance(pb::PassRecord& pass, const pb::Survey::Advance& advance,
-                                     Version version) {
+                                     Version version, uint32_t rules) {
   if (FileRecordOf(pass).is_upgrading()) RequireFormerFiles(pass, advance);
   Judge judge(pass, version);
-  for (const pb::Reading& reading : advance.parts()) judge.TakeLogged(reading);
+  for (const pb::Reading& reading : advance.parts()) {
+    if (rules >= kRulesWithMendedLogs) judge.ForgetFault(reading);
+    judge.TakeLogged(reading);
+  }
   pass.mutable_files()->clear_is_upgrading();
   pass.mutable_files()->set_cursor(advance.to());
   return judge.Finish();

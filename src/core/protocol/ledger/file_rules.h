@@ -25,7 +25,7 @@ void CheckReadings(const pb::PassRecord& pass,
 std::vector<std::string> TakeReadings(pb::PassRecord& pass, std::span<const pb::Reading> readings,
                                       bool reuse_paths, Version version);
 std::vector<std::string> TakeAdvance(pb::PassRecord& pass, const pb::Survey::Advance& advance,
-                                     Version version);
+                                     Version version, uint32_t rules);
 
 // Once a whole listing has been read. Returns the texts of events.
 std::vector<std::string> EndUpgrade(pb::PassRecord& pass, Version version);

@@ -59,6 +59,8 @@ constexpr uint32_t kRulesWithEndedMembers = 9;
 constexpr uint32_t kRulesWithWavesInTurn = 9;
 // A step that asks for more items of its pass is never asked for a listing.
 constexpr uint32_t kRulesWithPlainExtensions = 9;
+// A file that a log offers again ends the warning that it could not be read.
+constexpr uint32_t kRulesWithMendedLogs = 9;
 constexpr uint32_t kRules = 9;
 
 }  // namespace paceline

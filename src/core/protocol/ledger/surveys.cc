@@ -114,11 +114,12 @@ void ReviewClaims(Claims& claims, const News& news, const pb::Claim& blank,
 }
 
 // Returns the texts of events.
-std::vector<std::string> TakeParts(pb::PassRecord& pass, const News& news, Version version) {
+std::vector<std::string> TakeParts(pb::PassRecord& pass, const News& news, Version version,
+                                   uint32_t rules) {
   for (pb::Part& part : *pass.mutable_parts()) {
     if (news.retries() && part.has_source() && part.source().refusal().empty()) Revive(pass, part);
   }
-  if (news.has_advance()) return TakeAdvance(pass, news.advance(), version);
+  if (news.has_advance()) return TakeAdvance(pass, news.advance(), version, rules);
   return TakeReadings(pass, PopReadings(*pass.mutable_files()->mutable_claims()),
                       news.reuse_paths(), version);
 }
@@ -212,7 +213,8 @@ void Ledger::TakeNews(const pb::Command& command, pb::Outcome& outcome) {
   ReviewClaims(*record.mutable_claims(), news, blank,
                std::bind_front(&Ledger::WorkerHasGone, this));
   const int parts_before = pass.parts_size();
-  for (std::string& event : TakeParts(pass, news, version())) Note("pass", std::move(event));
+  for (std::string& event : TakeParts(pass, news, version(), state_.rules()))
+    Note("pass", std::move(event));
   NoteTakenFiles(state_, pass, pass.parts_size() - parts_before);
   GrantClaims(record, news, blank, *outcome.mutable_findings());
   if (news.listed_all()) NoteWholeListing(pass, outcome);
