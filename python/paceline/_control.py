@@ -91,13 +91,16 @@ def restore(
     job: JobPath | None = None,
     *,
     replace: bool = False,
+    undo_ended: bool = False,
     timeout: float | None = None,
 ) -> Report:
     """Loads a checkpoint, or the newest of a series, into an empty job.
 
     With `replace` the job may be in use: it goes back to the checkpoint while its workers wait.
+    If some have ended, whose own batches it would undo, and others run, it needs `undo_ended`.
     """
-    return _run("restore", job, os.fspath(path), replace=replace, timeout=timeout)
+    more = {"undo-ended": undo_ended}
+    return _run("restore", job, os.fspath(path), replace=replace, timeout=timeout, **more)
 
 
 def admit(

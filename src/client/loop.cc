@@ -18,7 +18,11 @@ StepKind KindOf(const StepOptions& options) {
   return options.redoes_drops ? pb::WorkerBeat::REDONE : pb::WorkerBeat::SKIPPABLE;
 }
 
-pb::Command::JoinPass Describe(const Pass& pass) {
+bool HasUnnamedData(const Pass& pass) {
+  return pass.fingerprint.empty() && !pass.listing && pass.items > 0 && !pass.may_be_finished;
+}
+
+pb::Command::JoinPass Describe(const Worker::State& worker, const Pass& pass) {
   pb::Command::JoinPass join;
   join.set_name(pass.name);
   join.set_items(pass.items);
@@ -27,6 +31,7 @@ pb::Command::JoinPass Describe(const Pass& pass) {
   if (pass.shuffle) join.set_shuffle(*pass.shuffle);
   if (pass.listing) join.set_listing_hash(pass.listing->state().hash);
   join.set_want(pass.ahead);
+  if (HasUnnamedData(pass)) join.set_first_member(worker.first_member);
   return join;
 }
 
@@ -38,7 +43,7 @@ std::string WhenFinished(const pb::Outcome& outcome) {
 // With no fingerprint, nobody can tell a restarted worker from a name that is used again for new
 // data. A worker that was connected while the pass ran belongs to the run that trained it.
 void RequireKnownData(const Worker::State& worker, const Pass& pass, const pb::Outcome& finished) {
-  if (!pass.fingerprint.empty() || pass.listing || pass.items == 0 || pass.may_be_finished) return;
+  if (!HasUnnamedData(pass)) return;
   if (finished.pass_finish_number() > worker.found_finished) return;
   throw InvalidArgument(fmt::format(
       "pass '{}' was finished before this worker connected{}, and has no fingerprint to say "
@@ -78,7 +83,7 @@ bool TryToBegin(Worker::State& worker, Session& session, const Pass* pass, Step:
   if (pass == nullptr) {
     membership.pass().Interrupt();
   } else {
-    membership.JoinPass(Describe(*pass), pass->batch,
+    membership.JoinPass(Describe(worker, *pass), pass->batch,
                         pass->listing ? pass->listing->state().parts : nullptr);
     PassShare& share = membership.pass();
     if (const std::string notice = share.TakeNotice(); !notice.empty()) worker.driver.Log(notice);

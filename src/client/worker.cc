@@ -184,6 +184,7 @@ Worker connect(const std::string& job, std::string_view name, Timeout timeout,
   auto state = std::make_shared<Worker::State>(job, name, options);
   state->driver.Await("to join the job", deadline, [&](Session& session) {
     state->found_trained = session.view().trained();
+    state->first_member = session.view().worker().member();
     state->found_finished = session.view().finished_passes();
     return state->Usable(session).state() != Membership::State::kJoining;
   });

@@ -65,7 +65,8 @@ struct Worker::State {
   bool told_rate = false;
   pb::Command declaration;  // What each one begins as: it has the condition of declare_since().
   bool found_trained = false;
-  uint64_t found_finished = 0;      // So many passes were finished when it connected.
+  uint64_t found_finished = 0;  // So many passes were finished when it connected.
+  MemberId first_member = 0;
   std::unique_ptr<Driver> visitor;  // After close(), until its assignment has ended.
   std::optional<MemberId> last_member_at_visit;
   void EndVisit(Deadline deadline);  // Withdraws an assignment that has timed out.

@@ -51,7 +51,8 @@ TEST_F(RestoreTest, HundredClocksOnAnotherShardCountEqualTwoHundredStraight) {
 
 TEST_F(RestoreTest, ClocksModeCursorsAndPassesGoOn) {
   StartCluster({.bound = 7});
-  const Pass pass{.name = "epoch 1", .items = 100, .batch = 10, .chunk = 50};
+  const Pass pass{
+      .name = "epoch 1", .items = 100, .batch = 10, .chunk = 50, .fingerprint = "items"};
   Worker before = connect(job(), "w", 60s);
   for (int i = 0; i < 3; ++i) {
     Step step = before.next(pass).value();

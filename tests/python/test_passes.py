@@ -146,7 +146,7 @@ def test_a_seed_gives_one_order_whatever_the_batch_and_across_a_restart(up):
     assert order != sorted(order) == list(range(500))
     assert run(cluster, paceline.Pass("b", 500, 64, shuffle=1)) != order
 
-    shared = paceline.Pass("c", 500, 30, shuffle=0)
+    shared = paceline.Pass("c", 500, 30, shuffle=0, fingerprint="items")
     with cluster.connect("first") as worker:
         step, head = next(worker.steps(shared))
         step.push()
@@ -198,3 +198,23 @@ def test_workers_that_accumulate_share_a_shuffled_pass_exactly(up, mode):
     with ThreadPoolExecutor(3) as pool:
         list(pool.map(train, (1, 3, 5)))
     assert_array_equal(cluster.observe("seen", range(1002)).ravel(), [1] * 1001 + [0])
+
+
+def test_an_unfinished_pass_with_no_fingerprint_is_only_for_its_own_run(up):
+    def first_items(worker):
+        step, items = next(loop := worker.steps(paceline.Pass("day", 10, 1)))
+        step.push().wait()
+        loop.close()
+        return items
+
+    cluster = up(shards=1, replicas=1, patient=True, mode="async")
+    with cluster.connect("slow") as slow:
+        with cluster.connect("first") as first:
+            first_items(first)
+            with first.paused(), cluster.connect("late") as late:
+                first_items(late)
+        first_items(slow)
+    with cluster.connect("first") as again:
+        with pytest.raises(paceline.InvalidArgument, match="left at 3 of its 10"):
+            first_items(again)
+        assert len(list(again.steps(paceline.Pass("day", 10, 1, fingerprint="same")))) == 7

@@ -206,3 +206,27 @@ def test_lockstep_names_a_worker_that_has_yet_to_rejoin_and_gives_it_up(up, tmp_
         cluster.run("set", "stuck_timeout=1")
         ticket.wait()
     assert cluster.observe("counts", [7]) != 0
+
+
+def test_an_ended_workers_own_batches_are_undone_only_if_that_is_meant(up, tmp_path):
+    cluster, saved = up(shards=1, replicas=1, patient=True), tmp_path / "saved"
+
+    def train(name, batches):
+        with cluster.connect(name) as worker:
+            seen = worker.sparse("seen", dim=1)
+            for step, items in worker.steps(batches):
+                count(step, seen, items)
+
+    train("before", [[1]])
+    paceline.checkpoint(saved, cluster.job)
+    train("sharer", paceline.Pass("day", 1, 1))
+    train("after", [[2]])
+    with cluster.connect("running"):
+        with pytest.raises(paceline.InvalidArgument, match=r"have ended \(after\)"):
+            paceline.restore(saved, cluster.job, replace=True)
+        assert cluster.observe("seen", [0, 1, 2]).sum() == 3
+        report = paceline.restore(saved, cluster.job, replace=True, undo_ended=True)
+    assert report["ended_workers"] == ["after"]
+    assert cluster.observe("seen", [0, 1, 2]).sum() == 1
+    train("alone", [[2]])
+    assert paceline.restore(saved, cluster.job, replace=True)["ended_workers"] == ["alone"]

@@ -12,6 +12,7 @@
 #include "core/protocol/ledger/pass_files.h"
 #include "core/protocol/ledger/tables.h"
 #include "core/protocol/timing/views.h"
+#include "runtime/config/job.h"
 
 namespace paceline {
 namespace {
@@ -37,8 +38,7 @@ uint64_t Unevenness(const Catalog& catalog, uint32_t shards) {
 
 }  // namespace
 
-UndoneFiles RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access,
-                              RestoreInto into) {
+Undone RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access, RestoreInto into) {
   Operator job(access.path);
   // Damage, and want of room, must show before the job is touched.
   Footprint footprint(job.shards());
@@ -46,11 +46,15 @@ UndoneFiles RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& acc
   checkpoint.ForEachSection(measure, measure);
   pb::LedgerState ledger = checkpoint.ledger();
   AddForebear(checkpoint.index().job_id(), *ledger.mutable_forebears());
+  const bool is_own = checkpoint.index().job_id() == LoadJob(access.path).credentials.job_id;
   const RestoreScript script(
       {checkpoint.id(), ledger,
        footprint.OnFullestShard() + Unevenness(checkpoint.catalog(), job.shards()),
        std::bind_front(&Checkpoint::ForEachSection, &checkpoint)},
-      {.shards = job.shards(), .replace = into == RestoreInto::kAnyJob});
+      {.shards = job.shards(),
+       .replace = into != RestoreInto::kEmptyJob,
+       .keeps_through = is_own ? ledger.version() : 0,
+       .undo_ended = into == RestoreInto::kAnyJob});
 
   const auto run = [&](pb::Command command, std::vector<Payload> upload) {
     command.set_author(access.author);
@@ -70,10 +74,11 @@ UndoneFiles RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& acc
       run(script.first_command(), std::vector(job.shards(), SliceWithoutSections()));
   const Time leases_end = std::chrono::steady_clock::now() + kViewLease;
   script.SendTheRest(begun, {send, [&] { settle_all_but(0); }});
-  if (into == RestoreInto::kAnyJob) std::this_thread::sleep_until(leases_end);
-  UndoneFiles undone;
+  if (into != RestoreInto::kEmptyJob) std::this_thread::sleep_until(leases_end);
+  Undone undone;
+  undone.ended_workers.assign(begun.ended_workers().begin(), begun.ended_workers().end());
   for (const pb::TakenFile& file : begun.undone_files()) {
-    undone[file.pass()].push_back(FileNameOf(file.name()));
+    undone.files[file.pass()].push_back(FileNameOf(file.name()));
   }
   return undone;
 }

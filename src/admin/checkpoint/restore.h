@@ -9,15 +9,22 @@
 
 namespace paceline {
 
-enum class RestoreInto : uint8_t { kEmptyJob, kAnyJob };
+// A job can go back whole unless that undoes the own batches of some workers that have ended, while
+// others run.
+enum class RestoreInto : uint8_t { kEmptyJob, kJobThatCanGoBackWhole, kAnyJob };
 
 // By pass: the files that came after the checkpoint.
 using UndoneFiles = std::map<std::string, std::vector<std::string>>;
 
+struct Undone {
+  UndoneFiles files;
+  std::vector<std::string> ended_workers;  // With batches of their own since the checkpoint.
+};
+
 // Loads a checkpoint into a running job of any shard count. Throws InvalidArgument, having changed
 // nothing, if the checkpoint is damaged or the job is not as `into` says. After any other failure
 // the job admits no worker until the call is repeated.
-UndoneFiles RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access,
-                              RestoreInto into = RestoreInto::kEmptyJob);
+Undone RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access,
+                         RestoreInto into = RestoreInto::kEmptyJob);
 
 }  // namespace paceline

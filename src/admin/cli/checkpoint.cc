@@ -1,3 +1,4 @@
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "admin/checkpoint/restore.h"
@@ -21,6 +22,7 @@ struct Options : ActionOptions {
   double every = 0;
   bool at_exit = false;
   bool replace = false;
+  bool undo_ended = false;
 
   JobAccess access() const { return {job, FromSeconds(timeout), Author()}; }
 };
@@ -30,7 +32,7 @@ constexpr Duration kBetweenLooks = 1s;
 constexpr Duration kLongestRetryGap = 60s;
 
 void Report(const Options& options, std::string_view verb, const Checkpoint& checkpoint,
-            const UndoneFiles& undone = {}) {
+            const Undone& undone = {}) {
   const std::string path = checkpoint.folder();
   const pb::LedgerState& ledger = checkpoint.ledger();
   const size_t tables = checkpoint.catalog().size();
@@ -40,13 +42,18 @@ void Report(const Options& options, std::string_view verb, const Checkpoint& che
                            {"clock", checkpoint.next_clock()},
                            {"tables", tables},
                            {"bytes", checkpoint.Size()}});
-    if (!undone.empty()) report["undone_files"] = undone;
+    if (!undone.files.empty()) report["undone_files"] = undone.files;
+    if (!undone.ended_workers.empty()) report["ended_workers"] = undone.ended_workers;
     return PrintJson(report);
   }
   fmt::print("{} {}: version {}, clock {}, {} table{}, {:.1f} MB.\n", verb, path, ledger.version(),
              checkpoint.next_clock(), tables, tables == 1 ? "" : "s",
              static_cast<double>(checkpoint.Size()) / 1e6);
-  for (const auto& [pass, files] : undone) {
+  if (!undone.ended_workers.empty()) {
+    fmt::print("These workers had ended, and must be started again to train their batches: {}.\n",
+               fmt::join(undone.ended_workers, ", "));
+  }
+  for (const auto& [pass, files] : undone.files) {
     fmt::print("Pass '{}' trains these files again if they are still there, and else not: {}.\n",
                pass, ListFiles(files));
   }
@@ -115,9 +122,10 @@ int Save(const Options& options) {
 
 int Restore(const Options& options) {
   const Checkpoint checkpoint = OpenCheckpoint(NewestWithModel(options.path));
-  const UndoneFiles undone =
-      RestoreCheckpoint(checkpoint, options.access(),
-                        options.replace ? RestoreInto::kAnyJob : RestoreInto::kEmptyJob);
+  const RestoreInto in_use =
+      options.undo_ended ? RestoreInto::kAnyJob : RestoreInto::kJobThatCanGoBackWhole;
+  const Undone undone = RestoreCheckpoint(checkpoint, options.access(),
+                                          options.replace ? in_use : RestoreInto::kEmptyJob);
   Report(options, "Restored", checkpoint, undone);
   for (const pb::PassRecord& pass : checkpoint.ledger().passes()) {
     if (!options.replace || options.json || pass.saved() == pass.items()) continue;
@@ -153,8 +161,12 @@ const CliCommand kRestore(
       app.add_option("in", options->path, "A checkpoint, or a series for its newest")
           ->check(LocalPath())
           ->required();
-      app.add_flag("--replace", options->replace,
-                   "Undo all that the job has learned since. Its workers wait, and go on");
+      CLI::Option* replace =
+          app.add_flag("--replace", options->replace,
+                       "Undo all that the job has learned since. Its workers wait, and go on");
+      app.add_flag("--undo-ended", options->undo_ended,
+                   "Even the batches of workers that have ended, while others run")
+          ->needs(replace);
       options->AddTo(app);
       return [options] { return Restore(*options); };
     });

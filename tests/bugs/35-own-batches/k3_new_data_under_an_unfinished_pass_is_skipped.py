@@ -10,10 +10,10 @@ Cause: a pass with no fingerprint is refused only if it was finished before the 
   (src/client/loop.cc).
 """
 
-# Open: lost data.
 # Variants: --killed
 import subprocess
 import sys
+import time
 
 import paceline
 
@@ -41,6 +41,8 @@ def launch(job, *arguments):
 def main(job, scratch, control):
     first = launch(job, "0", "100" if control else "50", str(int("--killed" in sys.argv)))
     verdict.need(first.returncode in (0, -9), first.stderr)
+    while any(it["state"] not in ("dead", "left") for it in paceline.status(job)["workers"]):
+        time.sleep(0.1)  # By the next day, the job has given a killed worker up.
     second = launch(job, "1", "100", "0")
     trained = int(paceline.observe(job).read({"seen": range(100, 200)})["seen"].sum())
     print(f"{trained} of the second day's 100 rows are trained; its stderr has {second.stderr!r}")

@@ -12,7 +12,6 @@ Cause: the rollback awaits only workers that were live (src/core/protocol/ledger
   `restore` lists only open passes and files.
 """
 
-# Open: lost data.
 import tempfile
 
 import torch

@@ -47,9 +47,6 @@ class Audit:
         """This process offers the job the weights of that seed."""
         self._append("starts", seed)
 
-    def note_end(self, worker):
-        self._append("ends", [self._launch.rank, worker.rolled_back_at])
-
     def note_batch(self, epoch, items):
         if self._observer and epoch != self._epoch:
             counts = _counts(self._observer, _pushes(self._launch.folder))
@@ -104,10 +101,6 @@ def _counts(observer, pushes):
 def last_push_time(folder):
     path = folder / "pushes"
     return path.stat().st_mtime if path.exists() else 0
-
-
-def ranks_that_ended_before_a_rollback(folder):
-    return {rank for rank, rollback in dict(_records(folder / "ends")).items() if not rollback}
 
 
 def offered_starts(folder):

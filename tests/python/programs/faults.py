@@ -68,8 +68,11 @@ class Points:
         if fault == "evict":
             cluster.command(launch.job, "evict", self._worker_name())
         elif fault == "rollback":
-            paceline.restore(launch.folder / "saved", launch.job, replace=True)
-            (launch.folder / "rolled back").touch()
+            try:
+                paceline.restore(launch.folder / "saved", launch.job, replace=True)
+            except paceline.InvalidArgument as refusal:  # Nobody starts an ended rank again.
+                if self._program.is_shared or "have ended" not in str(refusal):
+                    raise
         elif fault == "late":  # The fleet starts the last worker when it sees the strike.
             while not (launch.folder / "joined").exists():
                 time.sleep(0.002)

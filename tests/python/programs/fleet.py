@@ -14,7 +14,7 @@ from typing import NamedTuple
 import torch
 
 import paceline
-from programs.audit import Audit, last_push_time, ranks_that_ended_before_a_rollback
+from programs.audit import Audit, last_push_time
 from programs.breaking import BreakingScript, WasRefused
 from programs.faults import Points
 from programs.processes import FORK, die_with_parent
@@ -99,7 +99,6 @@ class Fleet:
                 late = None
             wait([it.sentinel for it in self._running.values()], 0.01)
             self._restart_the_dead()
-            self._restart_the_undone()
             if program.stalls:
                 self._stalls.advance()
             if time.time() > max(began, last_push_time(self._folder)) + HANG_SECONDS:
@@ -131,12 +130,6 @@ class Fleet:
                 self._start(rank)
             else:
                 assert code is None, f"rank {rank} ended with {code}\n{self._log()}"
-
-    def _restart_the_undone(self):
-        """Whoever rolls a job back must start the scripts that had ended by then again."""
-        if (self._folder / "rolled back").exists():
-            for rank in ranks_that_ended_before_a_rollback(self._folder) - self._running.keys():
-                self._start(rank)
 
     def _kill_all(self):
         running, self._running = self._running, {}

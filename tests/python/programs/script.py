@@ -40,7 +40,6 @@ class Script:
                 optimizer.stop_job()
         self.point("end")
         result = shared.weights_of(self.model), state["losses"]
-        self.audit.note_end(self.worker)
         self.worker.close()
         return result
 

@@ -134,6 +134,8 @@ RestoreScript::RestoreScript(Source source, Target target)
   pb::Command::Restore& restore = *first_.mutable_restore();
   restore.set_checkpoint(source_.id);
   restore.set_replace(target_.replace);
+  restore.set_keeps_through(target_.keeps_through);
+  restore.set_undo_ended(target_.undo_ended);
   restore.set_shard_bytes(source_.shard_bytes);
   pb::LedgerState& saved = *restore.mutable_begin() = source_.ledger;
   saved.clear_events();

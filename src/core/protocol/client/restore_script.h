@@ -25,6 +25,8 @@ class RestoreScript {
     uint32_t shards = 1;
     bool replace = false;
     size_t round_bytes = size_t{32} << 20;
+    Version keeps_through = 0;  // These two are as in the command.
+    bool undo_ended = false;
   };
   struct Sink {
     std::function<void(pb::Command, std::vector<Payload> upload)> send;

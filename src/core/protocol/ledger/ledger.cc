@@ -187,6 +187,7 @@ void Ledger::ApplySteps(const pb::Manifest& manifest) {
     if (state_.rules() >= kRulesWithAuthors) worker.set_trained_by(worker.session());
     state_.set_highest_clock(std::max(state_.highest_clock(), step.clock()));
     state_.set_examples(state_.examples() + step.examples());
+    if (step.of_own_batch()) worker.set_own_batch_version(version());
     if (step.has_pass()) UsePass(worker, step.pass());
   }
 }
@@ -301,6 +302,7 @@ void Ledger::ApplyJoins(const pb::Manifest& manifest) {
     if (worker.session() != join.session()) ForgetScaler(state_, worker);
     if (!is_new && worker.session() != join.session()) NoteEnded(state_, worker);
     if (worker.session() != join.session()) worker.clear_attendance();
+    if (worker.session() != join.session()) worker.clear_unnamed_data_pass();
     worker.clear_rolled_back();
     worker.clear_pass_sequence();
     worker.clear_refused();

@@ -39,6 +39,18 @@ std::string MismatchOf(const pb::PassRecord& pass, const pb::Command::JoinPass& 
       join.name(), IsFinished(pass) ? "was finished" : "was begun");
 }
 
+// Nobody can tell its restart from new data under an old name. A worker belongs to the pass's run
+// if it was connected while that was in use, or if one that belongs to it still is.
+bool IsOfAnotherRun(const pb::Command::JoinPass& join, const pb::PassRecord& pass,
+                    const pb::LedgerState& state) {
+  if (pass.saved() == 0 || pass.last_member() == 0) return false;
+  return join.first_member() > pass.last_member() &&
+         std::ranges::none_of(state.workers(), [&](const pb::WorkerRecord& worker) {
+           return !HasGone(worker) &&
+                  (worker.pass() == pass.name() || worker.unnamed_data_pass() == pass.name());
+         });
+}
+
 bool MayBringParts(const pb::Command::JoinPass& join, const pb::PassRecord* pass) {
   return join.listing_hash() != 0 && (pass == nullptr || !HasTakenIn(*pass, join.listing_hash()));
 }
@@ -120,6 +132,12 @@ std::optional<pb::Outcome> Ledger::TurnAway(const pb::Command::JoinPass& join) c
     outcome.set_pass_examples(pass->examples());
     outcome.set_pass_verified(Grows(*pass) ||
                               (!join.fingerprint().empty() && !pass->fingerprint().empty()));
+  } else if (pass != nullptr && IsOfAnotherRun(join, *pass, state_)) {
+    outcome.set_error(fmt::format(
+        "pass '{}' was left at {} of its {} items before this worker connected, and no fingerprint "
+        "says whether this is the same data. Give new data a new name. To go on with the same "
+        "data, give the pass any text that names it, as in fingerprint=\"clicks of May 3\"",
+        join.name(), pass->saved(), pass->items()));
   } else {
     return std::nullopt;
   }
@@ -158,6 +176,10 @@ void Ledger::JoinPass(const pb::Command::JoinPass& join, pb::Outcome& outcome) {
   pb::WorkerRecord& worker = Live(join.member());
   if (!join.extend() || worker.pass() != join.name()) LeavePass(worker);
   worker.set_pass(join.name());
+  if (join.first_member() != 0) {
+    worker.set_unnamed_data_pass(join.name());
+    pass->set_last_member(state_.last_member());
+  }
   if (!UnderFirstRules()) worker.set_pass_sequence(outcome.sequence());
   TopUpShare(*pass, *worker.mutable_share(), join.want(), live_.size(), join.batch());
 }
@@ -251,6 +273,7 @@ void Ledger::UsePass(pb::WorkerRecord& worker, const pb::PassUse& use) {
                              pass->name(), aside.cause()));
   }
   for (const pb::Part& part : use.hashed()) NoteDigests(*pass, part);
+  if (pass->last_member() != 0) pass->set_last_member(state_.last_member());
   CountExamples(*pass, use);
   SaveItems(*pass, *worker.mutable_share(), use.used());
   if (!was_finished) NoteIfFinished(*pass);

@@ -1,7 +1,8 @@
 // The ledger's part that takes over from a checkpoint. A restore spans many rounds: the first
 // brings the saved ledger, each may bring rows, and until the last the job is closed to everyone
 // else. A rollback is a restore into a job that is in use.
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>
@@ -55,6 +56,27 @@ Clock HighestTrainedClock(const pb::LedgerState& saved) {
   return saved.rules() == kFirstRules ? saved.highest_clock() : saved.highest_trained_clock();
 }
 
+// A pass takes undone items back, but a worker's own batches have gone with it.
+std::vector<std::string> EndedWorkers(const pb::LedgerState& state, Version keeps_through) {
+  std::vector<std::string> names;
+  for (const pb::WorkerRecord& worker : state.workers()) {
+    if (worker.state() == pb::WorkerRecord::LEFT && worker.own_batch_version() > keeps_through) {
+      names.push_back(worker.name());
+    }
+  }
+  return names;
+}
+
+std::string ObjectionToUndoing(std::span<const std::string> ended) {
+  constexpr size_t kMostNamed = 8;
+  const auto named = ended.first(std::min(ended.size(), kMostNamed));
+  return fmt::format(
+      "the rollback would undo batches of workers that have ended ({}{}), and those that still run "
+      "would go on without them. Stop all workers first. Or give --undo-ended, which is "
+      "undo_ended=True in Python, and start those again",
+      fmt::join(named, ", "), named.size() < ended.size() ? " and others" : "");
+}
+
 }  // namespace
 
 void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
@@ -77,6 +99,12 @@ void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
           "with --replace");
     }
     if (!restore.has_begin()) Refuse("no restore is under way");
+    const std::vector<std::string> ended = EndedWorkers(state_, restore.keeps_through());
+    const bool is_in_use = !live_.empty() || !parked_.empty();
+    if (restore.replace() && is_in_use && !ended.empty() && !restore.undo_ended()) {
+      Refuse(ObjectionToUndoing(ended));
+    }
+    outcome.mutable_ended_workers()->Assign(ended.begin(), ended.end());
     restore.replace() ? BeginRollback(restore, effect) : BeginRestore(restore.begin(), effect);
     state_.set_restoring(restore.checkpoint());
     if (!UnderFirstRules()) state_.set_restore_began_at(version());
@@ -154,6 +182,7 @@ void Ledger::BeginRollback(const pb::Command::Restore& restore, RoundEffect& eff
     worker.clear_trained_below();
     worker.clear_trained_by();
     worker.clear_scales_loss();
+    worker.set_own_batch_version(std::min(worker.own_batch_version(), restore.keeps_through()));
   }
   state_.clear_loss_scale();
   IndexWorkers();
@@ -201,10 +230,13 @@ void Ledger::TakeOver(const pb::LedgerState& saved, RoundEffect& effect) {
   IndexPasses();
   UndoFilesSince(saved, state_);
   if (UnderFirstRules()) return;
-  for (pb::PassRecord& pass : *state_.mutable_passes()) pass.set_since_version(version());
   state_.set_archived_passes(saved.archived_passes());
   // The checkpoint's archive names members of its own.
   state_.set_last_member(std::max(state_.last_member(), saved.last_member()));
+  for (pb::PassRecord& pass : *state_.mutable_passes()) {
+    pass.set_since_version(version());
+    if (pass.last_member() != 0) pass.set_last_member(state_.last_member());
+  }
 }
 
 void Ledger::VoidLookups(RoundEffect& effect) {
