@@ -19,6 +19,7 @@ Now the ledger states the fact, with whose it is, and a client that is not told 
 | A third number in `Position` | C programs would have to change. A stranger's position is negative instead, which they already take for "before my first step" |
 
 Host groups, steps in two parts and catch-up make no inference of their own. All three settle through `Membership::Settle`, and a skip is a link of the same chain.
+The row cache did make one. In a step that outlived its membership, it took the old member's dropped steps for saved, by the new member's clock. Such a step now gets no cached rows, and reads as its own member.
 
 **Cost.** A worker's record grows by 20 bytes, and the ledger by about 100 KB at most. These are ledger rules 9.
 

@@ -117,10 +117,11 @@ void ThrowIfRefused(const ReadResult& result) {
 }
 
 PendingRead::PendingRead(Driver& driver, std::span<const TableKeys> tables,
-                         std::optional<Clock> clock, Version pinned, Sent sent)
+                         std::optional<Clock> clock, Version pinned, Sent sent, MemberId member)
     : driver_(driver),
       plan_(tables, driver.config().shards),
       clock_(clock),
+      member_(member),
       pinned_(pinned),
       places_(plan_.ReservePlaces()) {
   result_.answers.resize(plan_.queries().size());
@@ -129,7 +130,7 @@ PendingRead::PendingRead(Driver& driver, std::span<const TableKeys> tables,
 
 void PendingRead::Send(Session& session) {
   if (std::ranges::all_of(plan_.queries(), &Payload::empty)) return;
-  const uint64_t id = pinned_ == 0 ? session.StartRead(plan_.queries(), clock_)
+  const uint64_t id = pinned_ == 0 ? session.StartRead(plan_.queries(), clock_, member_)
                                    : session.reader().Start(plan_.queries(), /*member=*/0, clock_,
                                                             session.view().version(), pinned_);
   id_ = id;

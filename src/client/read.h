@@ -66,7 +66,7 @@ class PendingRead {
 
   // The keys must outlive it. An observer gives no clock, and may name a pinned version.
   PendingRead(Driver& driver, std::span<const TableKeys> tables, std::optional<Clock> clock,
-              Version pinned = 0, Sent sent = Sent::kNow);
+              Version pinned = 0, Sent sent = Sent::kNow, MemberId member = 0);
   PendingRead(const PendingRead&) = delete;
   PendingRead& operator=(const PendingRead&) = delete;
   ~PendingRead();
@@ -79,6 +79,7 @@ class PendingRead {
   Driver& driver_;
   ReadPlan plan_;
   std::optional<Clock> clock_;
+  MemberId member_;
   Version pinned_;
   Places places_;
   std::optional<uint64_t> id_;  // None if no shard is needed, and once the result is in.

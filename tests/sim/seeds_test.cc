@@ -93,6 +93,15 @@ TEST(Seeds, WithBarriersKeepEveryPromise) {
   EXPECT_THAT(findings.counts, Contains(Key("barrier passed without a worker that is gone")));
 }
 
+TEST(Seeds, WithCallsInAnyOrderKeepEveryPromise) {
+  const Findings findings = RunSeeds(kFirstWanderingSeed, 500, UsableCores(), 1);
+  ASSERT_THAT(findings.failures, IsEmpty());
+  for (const std::string_view path : {"step used after a rejoin", "weightless step saved",
+                                      "prefetch answered", "loop stopped", "bound moved by auto"}) {
+    EXPECT_THAT(findings.counts, Contains(Key(path)));
+  }
+}
+
 // Each has failed on some build. A change to the protocol gives a seed another run, so their causes
 // have stories too.
 TEST(Seeds, ThatOnceFailedKeepEveryPromise) {

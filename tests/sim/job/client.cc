@@ -66,7 +66,7 @@ Client::PendingRead Client::StartRead(std::vector<std::string> tables, std::opti
   keys.reserve(tables.size());
   for (const std::string& table : tables) keys.push_back(AllKeysOf(table, session_->catalog()));
   ReadPlan plan(keys, job_.plan.shards);
-  const uint64_t id = session_->StartRead(plan.queries(), clock);
+  const uint64_t id = session_->StartRead(plan.queries(), clock, reads_as_);
   return {id, std::move(tables), std::move(plan), floor, session_->view().reshaped_at()};
 }
 

@@ -62,6 +62,7 @@ class Client : public Hosted<Host>, private AggregatorHost {
 
   const Surroundings& job_;
   std::optional<Session> session_;
+  MemberId reads_as_ = 0;  // The member that began a worker's latest step.
   size_t aggregator_ranks_ = 1;
 
  private:

@@ -50,6 +50,7 @@ struct Plan {
   bool age_aware = false;
   uint64_t pass_items = 0;    // If positive, workers go through one such pass after another.
   bool has_barriers = false;  // Workers meet at one every few steps.
+  bool wanders = false;       // They also meet, pause, stop and prefetch inside steps.
   int host_groups = 0;
   bool in_waves = false;  // Most workers read a preview in most steps, if the mode lets them.
   bool shards_share_hosts = false;  // By their addresses, with all first primaries on one.

@@ -38,6 +38,27 @@ bool Worker::MeetIfDue() {
   return !only_asks;
 }
 
+// Inside a step, it may make any call that it could between two.
+bool Worker::Wander() {
+  reads_as_ = step_.member;
+  if (!job_.plan.wanders) return false;
+  if (step_.member != membership().member()) world().Count("step used after a rejoin");
+  const Phase here = phase_;
+  if (random().OneIn(200)) StopJob();
+  if (random().OneIn(5) && !prefetch_ && !KnownTables().empty()) {
+    prefetch_ = StartRead(KnownTables(), step_.clock, job_.oracle.FloorFor(peer()));
+  }
+  const bool pauses = random().OneIn(25);
+  if (pauses) {
+    membership().Pause();
+    StayAway(random().Skewed(2s));
+  }
+  const bool waits = pauses || MeetIfDue();
+  set_aside_ = set_aside_ || waits;
+  (waits ? after_break_ : phase_) = here;
+  return waits;
+}
+
 void Worker::LeaveBarriers() {
   job_.history.barriers().OnLeave(peer());
   if (seat_) membership().EndWaitAt(std::exchange(seat_, std::nullopt)->barrier());
@@ -46,7 +67,7 @@ void Worker::LeaveBarriers() {
   next_meeting_ = Duration::max();
   if (phase_ == Phase::kAtBarrier) {
     membership().Resume();
-    phase_ = Phase::kAtGate;
+    phase_ = std::exchange(after_break_, Phase::kAtGate);
   }
 }
 

@@ -31,7 +31,8 @@ Cells RoundingOf(std::span<const PushedStep* const> steps, uint32_t shards) {
 }  // namespace
 
 void History::NotePush(StepId id, PushedStep step) {
-  Require(!parked_.contains(id.first), "{} was parked in the middle of a step", step.worker);
+  Require(step.set_aside || !parked_.contains(id.first), "{} was parked in the middle of a step",
+          step.worker);
   Require(steps_.emplace(id, std::move(step)).second, "P1: member {} made two steps at clock {}",
           id.first, id.second);
 }
@@ -89,8 +90,8 @@ void History::Park(MemberId member) {
   parked_.insert(member);
   for (auto step = steps_.lower_bound({member, 0});
        step != steps_.end() && step->first.first == member; ++step) {
-    Require(step->second.saved_at > 0, "parking cost {} its step at clock {}", step->second.worker,
-            step->first.second);
+    Require(step->second.saved_at > 0 || (step->second.set_aside && step->second.reported_dropped),
+            "parking cost {} its step at clock {}", step->second.worker, step->first.second);
   }
 }
 
@@ -139,6 +140,9 @@ void History::SaveSteps(const pb::Manifest& manifest, State& state) {
     if (clip < 1) world_.Count("round clipped");
     state.model.Apply(sum, rate_by_examples / examples, clip,
                       RoundingOf(saved, ledger_.state().shards()));
+  } else if (!sum.empty()) {
+    world_.Count("weightless step saved");
+    state.model.Apply(sum, 0, 1, {});
   }
   EvictWhileFull(crowded_out, effect, state.model);
 }

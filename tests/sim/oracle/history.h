@@ -28,7 +28,8 @@ struct PushedStep {
   bool rounded = false;  // It allows that, for kWeights.
 
   Version saved_at = 0;
-  uint32_t fleet = 0;  // That it was weighed in.
+  uint32_t fleet = 0;      // That it was weighed in.
+  bool set_aside = false;  // It was open at a pause, so its worker may have been parked.
   bool reported_dropped = false;
 };
 

@@ -34,6 +34,7 @@ Plan PlanWithLimits(World& world) {
   plan.limits.answer_piece_bytes = 64;
   plan.own_etcd = world.seed() % 5 < 2;
   plan.has_barriers = world.seed() >= kFirstSeedWithBarriers;
+  plan.wanders = world.seed() >= kFirstWanderingSeed;
   return plan;
 }
 

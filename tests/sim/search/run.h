@@ -17,6 +17,8 @@ struct Findings {
 
 // From this seed on, the workers also meet at barriers.
 constexpr uint64_t kFirstSeedWithBarriers = 1'000'000'000;
+// From this one on, they make their calls in any legal order.
+constexpr uint64_t kFirstWanderingSeed = 2'000'000'000;
 
 // One random job under random faults. The same seed always gives the same run.
 Findings RunSeed(uint64_t seed, std::ostream* trace = nullptr);

@@ -61,8 +61,8 @@ class Session {
   bool Withdrawing() const { return commands_.Withdrawing(); }
 
   // Reads at the newest version seen, or later. An observer runs a barrier first and gives no
-  // clock.
-  uint64_t StartRead(std::vector<Payload> queries, std::optional<Clock> clock);
+  // clock. A step reads as the member that began it, though the worker may have rejoined since.
+  uint64_t StartRead(std::vector<Payload> queries, std::optional<Clock> clock, MemberId member);
   std::optional<ReadResult> TakeRead(uint64_t read);
   void CancelRead(uint64_t read);
   Reader& reader() { return reader_; }
