@@ -13,7 +13,7 @@ Cause: python/paceline/torch/serving/watch.py:Watch takes a job with no descript
   again. state/start.py:Start._fill describes the model last.
 """
 
-# Open: wrong answer.
+# Variants: --attach
 import sys
 import time
 

@@ -10,7 +10,6 @@ Cause: python/paceline/torch/tables/convert.py:convert sets _is_excluded but lea
   is_excluded() then says no.
 """
 
-# Open: wrong answer.
 import torch
 from torch import nn
 

@@ -11,7 +11,6 @@ Cause: python/paceline/torch/model/fit.py:compare takes a model with no descript
   before 0.3.0, and does not miss its buffers.
 """
 
-# Open: wrong answer.
 import time
 
 import torch

@@ -11,7 +11,6 @@ Cause: python/paceline/torch/serving/watch.py:Watch.require_same_model indexes t
   catches only InvalidArgument.
 """
 
-# Open: crash.
 import collections
 import shutil
 import time

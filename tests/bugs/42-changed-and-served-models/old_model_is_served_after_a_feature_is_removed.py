@@ -11,7 +11,6 @@ Cause: python/paceline/torch/model/fit.py:compare counts a name as missing only 
   A removed layer's table stays in the job, though the description no longer lists it.
 """
 
-# Open: wrong answer.
 import subprocess
 
 import torch

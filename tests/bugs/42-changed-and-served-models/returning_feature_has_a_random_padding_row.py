@@ -10,7 +10,6 @@ Cause: python/paceline/torch/model/expiry.py:Expiry.keep_alive saves only the pr
   padding rows, and layout.py:Layout.growing_atoms writes none for a table that the job still has.
 """
 
-# Open: wrong answer.
 import torch
 
 import paceline

@@ -12,7 +12,6 @@ Cause: python/paceline/torch/serving/watch.py:Watch leaves the missing tables ou
   for good, and without `strict`, require_same_model looks only at that inventory.
 """
 
-# Open: wrong answer.
 import torch
 from torch import nn
 

@@ -12,7 +12,7 @@ Cause: python/paceline/torch/model/inventory.py:take_inventory keeps the table d
   stored, and discards its Conversion without a word.
 """
 
-# Open: wrong answer.
+# Variants: --in-group
 import sys
 
 import torch

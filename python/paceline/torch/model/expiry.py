@@ -3,13 +3,28 @@
 from collections.abc import Collection
 
 import numpy as np
-from torch import nn
+from torch import Tensor, nn
 
 import paceline
+from paceline._conditions import Atom
 from paceline._errors import InvalidArgument
+from paceline.torch.tables.devices import to_host
 from paceline.torch.tables.gradient import Part
 from paceline.torch.tables.intercept import plain
 from paceline.torch.tables.table import Table, table_of
+
+
+def padding_atoms(model: nn.Module, table: str, weight: Tensor) -> list[Atom]:
+    """The model's own padding rows, for a table that nobody has kept alive for a while."""
+    owners = (it for it in model.modules() if it._parameters.get("weight") is weight)
+    paddings = {vars(it).get("padding_idx") for it in owners}
+    keys = np.array([it % 2**64 for it in paddings if it is not None], np.uint64).view(np.int64)
+    if not len(keys):
+        return []
+    if isinstance(weight, Table):
+        own = table if weight.rows.count is None else weight.rows.only
+        return [(table, (keys, weight.rows.at(own, keys)))]
+    return [(table, (keys, to_host([weight.detach()[keys.tolist()]])[0]))]
 
 
 class Expiry:

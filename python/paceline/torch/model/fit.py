@@ -64,22 +64,31 @@ def compare(inventory: Inventory, stored: Stored) -> Misfit:
             # Before 0.3.0, entries that float32 would spoil stayed in each process.
             misfit.missing += [name] if theirs or name in ours.tables else []
             continue
-        elif dim := stored.tables[name].dim:
-            converted = inventory.converted.get(name)
-            rows = stored.rows(name, converted.is_uploaded) if converted else None
-            found = rows, dim
-            if converted and shape and shape[1] == dim:
-                found = rows or shape[0], dim
-                misfit.grown |= {name: rows} if rows and rows < converted.weight.shape[0] else {}
         else:
-            size = stored.tables[name].size
-            if (found := stored.shape(name)) is None:
-                found = shape if size_of(shape) == size else (size,)
-            if name in inventory.converted:
-                misfit.mismatched[name] = "it is stored dense, so make it on the CPU"
+            if theirs and name not in theirs.tables:  # An earlier model has left that table.
+                misfit.missing.append(name)
+            found = _stored_shape(name, shape, inventory, stored, misfit)
         if found != shape:
             misfit.mismatched[name] = f"it has {_words(shape)}, not {_words(found)}"
     return misfit
+
+
+def _stored_shape(
+    name: str, shape: Shape, inventory: Inventory, stored: Stored, misfit: Misfit
+) -> Shape:
+    """Of a table, with the model's `shape` for what is not known. Notes growth in `misfit`."""
+    table, converted = stored.tables[name], inventory.converted.get(name)
+    if table.dim:
+        rows = stored.rows(name, converted.is_uploaded) if converted else None
+        if not (converted and shape and shape[1] == table.dim):
+            return rows, table.dim
+        misfit.grown |= {name: rows} if rows and rows < converted.weight.shape[0] else {}
+        return rows or shape[0], table.dim
+    if converted:
+        misfit.mismatched[name] = "it is stored dense, so make it on the CPU"
+    if (found := stored.shape(name)) is not None:
+        return found
+    return shape if size_of(shape) == table.size else (table.size,)
 
 
 def leave_out(inventory: Inventory, names: list[str], stored: Stored) -> None:

@@ -73,6 +73,7 @@ class Inventory:
     converted: dict[str, Converted] = field(default_factory=dict)
     collections: list[tuple[Table, Conversion]] = field(default_factory=list)
     unkept: list[str] = field(default_factory=list)  # Only a module's own code saves these.
+    kept_dense: dict[str, Conversion] = field(default_factory=dict)  # As the job has them.
 
     def take_over(self) -> list[Table]:
         """Every weight that has sparse tables."""
@@ -140,6 +141,8 @@ def take_inventory(
             named.converted[table] = found.converted.get(name, unconverted)
         else:
             named.parameters[table] = weight
+            if name in found.converted:
+                named.kept_dense[table] = found.converted[name].conversion
     return named
 
 

@@ -18,6 +18,7 @@ from paceline.torch.model.declare import Declarer, RuleOf, joined
 from paceline.torch.model.dense import Dense
 from paceline.torch.model.encoding import decode, encode, require_readable
 from paceline.torch.model.entries import atom_of, values_of
+from paceline.torch.model.expiry import padding_atoms
 from paceline.torch.model.fit import Misfit, compare
 from paceline.torch.model.inventory import Inventory, Merge, take_inventory, unwrap
 from paceline.torch.model.stored import DESCRIPTION, TABLE, Description, Stored
@@ -177,6 +178,9 @@ class Layout:
             atoms += _rows_atom(
                 name, self._declarer.new_rows(name, first, stored.tables[name].init)
             )
+        returning = stored.tables.keys() & self._misfit.missing & self.tables.keys()
+        for name in (it for it in returning - self._created if stored.tables[it].expire_after):
+            atoms += padding_atoms(self.model, name, self.tables[name])
         description.values |= self._checksums(self._misfit.grown)
         return [*atoms, *_describing(description)]
 
@@ -282,6 +286,11 @@ def require_trainable(inventory: Inventory) -> None:
             )
         for name, weight in tables.items():
             require_no_hooks(name, weight)
+    if dense := [name for name, it in inventory.kept_dense.items() if it.optimizer or it.options]:
+        raise InvalidArgument(
+            f"the job keeps {dense} dense, so convert's optimizer= and options cannot apply. Keep "
+            "them in exclude=, or warm-start a new job from an export"
+        )
     require_exact_counts(inventory)
 
 

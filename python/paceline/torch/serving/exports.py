@@ -14,6 +14,7 @@ from paceline.torch.model.fit import Skipped, compare, leave_out
 from paceline.torch.model.inventory import Converted, take_inventory
 from paceline.torch.model.stored import Stored
 from paceline.torch.model.weights import Weights
+from paceline.torch.state.start import require_started
 from paceline.torch.tables.convert import Embedding
 from paceline.torch.tables.listed import Listed, slices
 from paceline.torch.tables.rows import MAX_WHOLE, Rows
@@ -37,13 +38,14 @@ def load(
     """
     with paceline.load_export(path, *later) as export:
         stored = Stored.in_copy(export)
+        require_started(stored, str(path))
         inventory = take_inventory(model, stored, names or {}, {})
         misfit = compare(inventory, stored)
         if strict:
             misfit.refuse(str(path), "With strict=False, the model takes what fits")
         if any(isinstance(it, Table) and it.rows.source for it in model.parameters()):
             raise InvalidArgument("this model is connected to a job: load into a fresh one")
-        skipped = [it for it in (*misfit.missing, *misfit.mismatched) if it not in misfit.grown]
+        skipped = misfit.missing + [it for it in misfit.mismatched if it not in misfit.grown]
         embeddings = dict(inventory.converted)
         grown_dense = _grown_dense(model, inventory.parameters, stored)
         leave_out(inventory, skipped, stored)

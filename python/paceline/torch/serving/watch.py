@@ -10,12 +10,14 @@ from paceline._kept import Kept, Reader
 from paceline.torch.model.fit import Misfit, compare, leave_out
 from paceline.torch.model.inventory import take_inventory
 from paceline.torch.model.stored import DESCRIPTION, TABLE, Description, Stored
+from paceline.torch.state.start import require_started
 
 
 class Watch:
     def __init__(
         self, model: nn.Module, stored: Stored, names: Mapping[str, str], strict: bool
     ) -> None:
+        require_started(stored, "the job")
         self.inventory, self._strict = take_inventory(model, stored, names, {}), strict
         misfit = compare(self.inventory, stored)
         needed = [name for name in misfit.missing if name in self.inventory.without_rows()]
@@ -35,11 +37,14 @@ class Watch:
     def require_same_model(self, version: Reader) -> None:
         if self._fitted is None:
             return
-        latest = Description.decode(self._kept.read(version, [DESCRIPTION])[DESCRIPTION])
+        if not (found := self._kept.read(version, [DESCRIPTION])):
+            raise InvalidArgument("the job no longer holds a whole model")
+        latest = Description.decode(found[DESCRIPTION])
         then, now = (each.tables | each.entries for each in (self._fitted, latest))
         changed = {name for name, _ in then.items() ^ now.items()}
         if not self._strict:
-            changed &= {*self.inventory.tables(), *self.inventory.entries}
+            used = {*self.inventory.tables(), *self.inventory.entries}
+            changed &= used.union(self.skipped.missing_keys)
         if changed:
             raise InvalidArgument(
                 f"the job now trains another model, which differs in {sorted(changed)}"

@@ -1,5 +1,6 @@
 """Gives a job its starting weights, or finds that it has them."""
 
+import json
 import zlib
 from collections.abc import Callable
 from typing import NamedTuple
@@ -7,9 +8,10 @@ from typing import NamedTuple
 import paceline
 from paceline._conditions import Atom
 from paceline._errors import InvalidArgument
+from paceline._kept import Kept
 from paceline.torch.model.layout import Layout
-from paceline.torch.model.stored import DESCRIPTION
-from paceline.torch.state.records import LAST_EDIT, START, Claim, Records, wait_until
+from paceline.torch.model.stored import DESCRIPTION, Stored
+from paceline.torch.state.records import LAST_EDIT, START, TABLE, Claim, Records, wait_until
 from paceline.torch.tables.listed import slices
 
 _BEGUN = "checksums of the start"  # Of each table. It is empty while a worker fills them.
@@ -226,6 +228,16 @@ class Start:
     def _found(self) -> Origin | None:
         found = self._records.get(START)
         return None if found is None else Origin(**found)
+
+
+def require_started(stored: Stored, holder: str) -> None:
+    """For readers. A model's tables come first, and its buffers and description last."""
+    found = Kept(TABLE).read(stored.reader, [START, _BEGUN]) if TABLE in stored.tables else {}
+    if _BEGUN in found and (stored.model is None or not json.loads(found.get(START, "null"))):
+        raise InvalidArgument(
+            f"{holder} has only part of its starting weights. Try again once a trainer has made "
+            "its optimizer"
+        )
 
 
 def _checksum_of(snapshot: paceline.Snapshot, table: str, dim: int) -> int:

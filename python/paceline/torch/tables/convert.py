@@ -75,6 +75,8 @@ def convert(
     chosen = {name: each for name, each in embeddings.items() if id(each.weight) not in excluded}
     if isinstance(init, Initializer) and not any(each.weight.is_meta for each in chosen.values()):
         inits = dict.fromkeys(chosen, init)
+    if moved := [name for name in exclude if _is_moved(embeddings[name])]:
+        raise InvalidArgument(f"{moved} are on the servers already: exclude them in the first call")
     for name, module in chosen.items():
         if module.max_norm is not None:
             raise InvalidArgument(f"{name}: {MAX_NORM_ADVICE}")
@@ -97,7 +99,8 @@ def convert(
         if module.weight.is_meta:
             own_init = init_of.get(weights[name]) if isinstance(init, Mapping) else init
             _take_over_meta(module, own_init, pieces_of.get(weights[name]))
-    for name in exclude:
+    for name in embeddings.keys() - chosen.keys():
+        vars(embeddings[name]).pop("_conversion", None)
         vars(embeddings[name])["_is_excluded"] = True
     watch_loads(model)
     return model
@@ -139,6 +142,10 @@ def _by_weight(options: Mapping[str, Option], weights: Mapping[str, int]) -> dic
         if options[name] is not options[first] and not is_same_init:
             raise InvalidArgument(f"{first} and {name} share a table: give its start only once")
     return {weight: options[name] for weight, name in names.items()}
+
+
+def _is_moved(module: Embedding) -> bool:
+    return isinstance(module.weight, Table) and not is_excluded(module)
 
 
 def _starts_without_rows(weight: Tensor) -> bool:
