@@ -18,7 +18,6 @@ Cause: SetItemsAside (src/core/protocol/ledger/pass_files.cc) calls AskForListin
   released, since items are unclaimed, and not topped up, since it holds as many items as a step
   wants.
 """
-# Open: hang.
 # Variants: --one --parquet
 
 import os

@@ -51,7 +51,9 @@ bool IsOfAnotherRun(const pb::Command::JoinPass& join, const pb::PassRecord& pas
          });
 }
 
-bool MayBringParts(const pb::Command::JoinPass& join, const pb::PassRecord* pass) {
+bool MayBringParts(const pb::Command::JoinPass& join, const pb::PassRecord* pass, uint32_t rules) {
+  // A step that wants more items is in the pass already, and has no listing to give.
+  if (join.extend() && pass != nullptr && rules >= kRulesWithPlainExtensions) return false;
   return join.listing_hash() != 0 && (pass == nullptr || !HasTakenIn(*pass, join.listing_hash()));
 }
 
@@ -122,7 +124,7 @@ std::optional<pb::Outcome> Ledger::TurnAway(const pb::Command::JoinPass& join) c
     if (join.survey().has_news() && !IsOutdated(join.survey().news(), pass, state_))
       return std::nullopt;
     *outcome.mutable_findings() = FindingsOf(join);
-  } else if (MayBringParts(join, pass)) {
+  } else if (MayBringParts(join, pass, state_.rules())) {
     if (join.has_listing()) return std::nullopt;
     outcome.set_wants_listing(true);
   } else if (pass != nullptr && IsFinished(*pass)) {
@@ -166,7 +168,7 @@ void Ledger::JoinPass(const pb::Command::JoinPass& join, pb::Outcome& outcome) {
     if (!UnderFirstRules()) outcome.MergeFrom(*answer);
     if (answer->wants_listing()) return;
   }
-  if (MayBringParts(join, PassOf(join))) GrowPass(join, outcome);
+  if (MayBringParts(join, PassOf(join), state_.rules())) GrowPass(join, outcome);
   pb::PassRecord* pass = MutablePass(join.name());
   if (pass == nullptr) pass = &AddPass(join);
   const bool takes_fingerprint = !IsFinished(*pass) || state_.rules() >= kRulesWithFinishNumbers;
