@@ -1,4 +1,6 @@
 // What a round asks of each table.
+#include "core/protocol/ledger/weighing.h"
+
 #include <gmock/gmock.h>
 
 #include "core/model/optimizer.h"
@@ -52,6 +54,37 @@ TEST_F(Weighing, NamesOnlyTheTablesThatWerePushed) {
   EXPECT_EQ(scale.tables.at(TableIdOf("3999")).examples, 3);
   EXPECT_EQ(scale.tables.at(TableIdOf("3999")).lr, 2);
   EXPECT_EQ(scale.clock_examples, 4);
+}
+
+TEST_F(Weighing, APreviewWeighsStepsOfNewSizesAsTheirCommitWill) {
+  Begin(3, {"a", "b"});
+  DeclareTables(1);
+  Push("a", 1, {0});
+  Push("b", 4, {0});
+  Weigh();
+  const LatestWeights latest = {{Push("a", 6, {0}).member(), 6}};
+  const RoundScale previewed = WeighRound(ledger_, next_, latest);
+  EXPECT_EQ(previewed.clock_examples, 10);
+  EXPECT_EQ(previewed.share, Weigh().share);
+}
+
+TEST_F(Weighing, ALongRoundKnowsHowMuchOfItWasPreviewed) {
+  Begin(8, {"a"});
+  DeclareTables(1);
+  Clock clock = 0;
+  const auto foresight_of = [&](std::initializer_list<double> reads) {
+    for (const double read : reads) {
+      pb::Step& step = Push("a", 10, {0});
+      step.set_clock(clock);
+      step.set_next_clock(++clock);
+      step.set_read_progress(read);
+    }
+    return Weigh().foresight;
+  };
+  EXPECT_EQ(foresight_of({0, 1, 2}), 1);
+  EXPECT_EQ(foresight_of({3, 3}), 0);
+  rules_ = kRulesWithHashedFiles;
+  EXPECT_EQ(foresight_of({5, 6}), 0);
 }
 
 TEST_F(Weighing, EachTableGetsTheMeanOfItsStepsTunings) {

@@ -219,6 +219,35 @@ TEST(Optimizer, AgeAwareAdamSettlesWhereOldGradientsMakePlainAdamSwing) {
   EXPECT_LT(MissAfterAdam(true, 1), 1e-6);
 }
 
+// The weight after a clock with a gradient of 1, and then three with -2, in rounds of `waves`. Each
+// wave has read a preview of those before it.
+float AfterWaves(const pb::TableSpec& spec, int waves) {
+  ShardedModel model(1, {spec});
+  constexpr int kClocks = 150;  // Until Adam's bias correction has faded.
+  for (int clock = 1; clock <= kClocks; ++clock) {
+    model.Push({{&spec, {}, Floats{clock == kClocks ? 1.0F : 0.0F}}});
+    model.Commit({.share = 1});
+  }
+  for (int done = waves; done <= 3; done += waves) {
+    for (int wave = 0; wave < waves; ++wave) model.Push({{&spec, {}, Floats{-2}}});
+    model.Commit({.share = 1.0 * waves, .foresight = (waves - 1) / 2.0});
+  }
+  return model.Read(spec).front();
+}
+
+TEST(Optimizer, ALongRoundEndsWhereItsWavesPreviewsDid) {
+  for (const Kind kind : {pb::Optimizer::ADAM, pb::Optimizer::SGD, pb::Optimizer::RMSPROP}) {
+    auto spec = DenseSpec("t", 1);
+    pb::Optimizer& options = *spec.mutable_optimizer();
+    options.set_kind(kind);
+    options.set_lr(1);
+    kind == pb::Optimizer::ADAM ? options.set_beta1(0.9) : options.set_momentum(0.9);
+    // A sum does not tell its parts' squares, so here they must not matter.
+    if (kind != pb::Optimizer::SGD) options.set_eps(1e6);
+    EXPECT_NEAR(AfterWaves(spec, 3) / AfterWaves(spec, 1), 1, 1e-4) << Describe(spec);
+  }
+}
+
 TEST(AgeDamping, IsHarderOnYoungRowsUnlessTheyAreNearlyFresh) {
   EXPECT_EQ(YoungRowsDamping(0, 1), 1);
   EXPECT_GT(YoungRowsDamping(0.25, 1), 0.6);

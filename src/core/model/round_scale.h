@@ -27,6 +27,8 @@ struct RoundScale {
   int64_t clock = 0;                // Counts the clocks of training, for expiry.
   double progress = 0;  // The job's, with this round. 0 if every table counts as pushed.
   double clip = 1;  // The factor on every gradient that keeps the fleet's norm within its limit.
+  // Mean clocks of this round's own updates that previews had shown its steps.
+  double foresight = 0;
   // A table's share is at most its `clocks`, and a row's one clock. Not in rounds of release 0.3.0.
   bool caps_shares = false;
   bool sketches_counts = false;    // As up to release 0.3.0, once very many keys await admission.

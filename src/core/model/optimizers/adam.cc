@@ -39,7 +39,8 @@ auto FormulaForShare(const TableRound& round) {
         .eps = eps,
         .trail = ToFloat(1 - raw),
         .lead = ToFloat((1 - raw) * round.lead * decay_m / (share * share) +
-                        raw * correction_m / share)};
+                        raw * correction_m / share),
+        .mean_m = MeanMomentum::Of(of_m, share, round.foresight)};
   };
 }
 

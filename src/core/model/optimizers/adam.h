@@ -22,9 +22,11 @@ struct AdamFormula {
   // Returns the direction to move in.
   float Average(float sum, float w, float& m, float& v) const {
     const float g = GradientOf(sum, w);
+    const float before = m;
     m = Saturate(keep_m * m + gain_m * g);
     v = Saturate(keep_v * v + gain_v * g * g + gain_vm * m * m);
-    return lead == 0 ? m : Saturate(trail * m + lead * g);
+    const float mean = mean_m(before, m);
+    return lead == 0 ? mean : Saturate(trail * mean + lead * g);
   }
 
   float Step(float m, float v) const { return Saturate(m / (std::sqrt(v) + eps)); }
@@ -41,6 +43,7 @@ struct AdamFormula {
   float eps;
   float trail;  // The weights of the momentum and of the gradient in the direction.
   float lead;
+  MeanMomentum mean_m;
 };
 
 // For a gradient that stands for the round's own share.

@@ -49,18 +49,47 @@ class Forgetting {
   double rate_;
 };
 
+// The momentum that a round moves the weights by. One update moves by the new one. But a long
+// round may hold several waves, each of which read a preview of those before it. It must end where
+// the previews did, so it moves by the mean of the momenta after each wave. See
+// journal/long-rounds.md.
+struct MeanMomentum {
+  static MeanMomentum Of(const Forgetting& forgetting, double share, double foresight) {
+    // On average, a step has seen half of the other waves.
+    const double wave = std::max(share - 2 * foresight, 1.0);
+    if (wave >= share) return {};
+    // How far a momentum of 1 goes on to move the weights, in updates of this length.
+    const auto moves = [&](double clocks) { return clocks / forgetting.After(clocks) - clocks; };
+    return {ToFloat(std::clamp((moves(wave) - moves(share)) / share, 0.0, 1.0))};
+  }
+
+  float operator()(float before, float after) const {
+    return of_before == 0 ? after : Saturate(of_before * before + (1 - of_before) * after);
+  }
+
+  float of_before = 0;
+};
+
 // A buffer that holds whole clocks' worth: buffer = keep * buffer + gain * g. Whatever the share,
 // a gradient adds up to the same distance, and is spread over as many clocks.
 struct Momentum {
-  static Momentum Of(double momentum, const Forgetting& forgetting, double share) {
+  static Momentum Of(double momentum, const Forgetting& forgetting, double share,
+                     double foresight) {
     const double forgotten = forgetting.After(share);
-    return {ToFloat(1 - forgotten), ToFloat(forgotten / ((1 - momentum) * share))};
+    return {ToFloat(1 - forgotten), ToFloat(forgotten / ((1 - momentum) * share)),
+            MeanMomentum::Of(forgetting, share, foresight)};
   }
 
-  float Next(float buffer, float g) const { return Saturate(keep * buffer + gain * g); }
+  // Returns the direction to move in.
+  float Add(float g, float& buffer) const {
+    const float before = buffer;
+    buffer = Saturate(keep * buffer + gain * g);
+    return mean(before, buffer);
+  }
 
   float keep;
   float gain;
+  MeanMomentum mean = {};
 };
 
 // Taking `formula` by value tells the compiler that no store can change it.

@@ -50,8 +50,8 @@ struct WithMomentum {
   template <typename... State>
   void operator()(float sum, float& w, float& buffer, State&... state) const {
     const float direction = plain.Direction(sum, w, state...);
-    buffer = momentum.Next(buffer, direction);
-    w = Saturate(w - plain.lr * Saturate(of_direction * direction + of_buffer * buffer));
+    const float buffered = momentum.Add(direction, buffer);
+    w = Saturate(w - plain.lr * Saturate(of_direction * direction + of_buffer * buffered));
   }
 
   WithoutMomentum plain;
@@ -87,7 +87,8 @@ RuleForShare Prepare(const TableRound& round) {
     const WithMomentum rule =
         momentum == 0
             ? WithMomentum{plain, {1, 0}, 1, 0}
-            : WithMomentum{plain, Momentum::Of(momentum, of_buffer, share), 0, ToFloat(share)};
+            : WithMomentum{plain, Momentum::Of(momentum, of_buffer, share, round.foresight), 0,
+                           ToFloat(share)};
     return options.centered() ? RuleOf<4>(rule) : RuleOf<3>(rule);
   };
 }

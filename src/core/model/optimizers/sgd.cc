@@ -13,8 +13,8 @@ struct Sgd {
 struct MomentumSgd {
   void operator()(float sum, float& w, float& buffer) const {
     const float g = gradient(sum, w);
-    buffer = momentum.Next(buffer, undamped * g);
-    w = Saturate(w - lr * Saturate(of_gradient * g + of_buffer * buffer));
+    const float direction = momentum.Add(undamped * g, buffer);
+    w = Saturate(w - lr * Saturate(of_gradient * g + of_buffer * direction));
   }
 
   Gradient gradient;
@@ -47,12 +47,13 @@ RuleForShare Prepare(const TableRound& round) {
   // PyTorch starts the buffer as the first gradient itself.
   const float undamped = round.clocks <= 1 ? 1 : ToFloat(1 - options.dampening());
   return [=, nesterov = options.nesterov(), forgetting = Forgetting(momentum)](double share) {
-    return RuleOf<1>(MomentumSgd{.gradient = Gradient::Of(round, share),
-                                 .momentum = Momentum::Of(momentum, forgetting, share),
-                                 .undamped = undamped,
-                                 .of_gradient = nesterov ? 1.0F : 0.0F,
-                                 .of_buffer = ToFloat(nesterov ? share * momentum : share),
-                                 .lr = lr});
+    return RuleOf<1>(
+        MomentumSgd{.gradient = Gradient::Of(round, share),
+                    .momentum = Momentum::Of(momentum, forgetting, share, round.foresight),
+                    .undamped = undamped,
+                    .of_gradient = nesterov ? 1.0F : 0.0F,
+                    .of_buffer = ToFloat(nesterov ? share * momentum : share),
+                    .lr = lr});
   };
 }
 

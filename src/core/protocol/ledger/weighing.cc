@@ -97,7 +97,7 @@ bool IsIdle(const pb::WorkerRecord& worker, const pb::LedgerState& state) {
 }
 
 // Workers that have yet to push, or have finished already, count as the mean of the others.
-double WeightOfClock(const Ledger& ledger, double fleet) {
+double WeightOfClock(const Ledger& ledger, double fleet, const LatestWeights& latest) {
   double weight = 0;
   double counted = 0;
   for (const Ledger::Member member : ledger.live()) {
@@ -107,7 +107,8 @@ double WeightOfClock(const Ledger& ledger, double fleet) {
       continue;
     }
     if (!worker.has_pushed()) continue;
-    weight += static_cast<double>(worker.last_examples());
+    const auto newer = latest.find(member.id);
+    weight += static_cast<double>(newer != latest.end() ? newer->second : worker.last_examples());
     ++counted;
   }
   return counted > 0 ? weight * (fleet / counted) : 0;
@@ -127,13 +128,15 @@ void MarkActive(pb::WorkerRecord& worker, const pb::LedgerState& state) {
   worker.set_active_millis(state.pins().millis());
 }
 
-RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest) {
+RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest,
+                      const LatestWeights& latest) {
   const pb::LedgerState& state = ledger.state();
   const auto live = static_cast<double>(ledger.live().size());
   StepsByLikeness steps;
   double total = 0;
   double aged = 0;
   double towers_aged = 0;
+  double foreseen = 0;
   double absent = 0;
   for (const pb::Step& step : manifest.steps()) {
     const auto weight = static_cast<double>(WeightOf(step, state.shards()));
@@ -148,7 +151,9 @@ RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest) {
         return std::clamp(state.progress() - read, 0.0, state.progress());
       };
       aged += weight * age_of(step.read_progress());
-      towers_aged += weight * age_of(std::max(step.read_progress(), step.tower_progress()));
+      const double tower_read = std::max(step.read_progress(), step.tower_progress());
+      towers_aged += weight * age_of(tower_read);
+      foreseen += weight * std::max(tower_read - state.progress(), 0.0);
     }
   }
 
@@ -157,12 +162,14 @@ RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest) {
   scale.sketches_counts = state.rules() < kRulesWithExactCounts;
   if (total == 0) return scale;
   const bool lockstep = manifest.steps(0).bound() == kLockstep;
-  const double clock_weight = lockstep ? total : WeightOfClock(ledger, live + absent / total);
+  const double clock_weight =
+      lockstep ? total : WeightOfClock(ledger, live + absent / total, latest);
   // No worker has more than a window of steps in a round, whatever their sizes.
   scale.clock_examples = std::max(clock_weight, total / state.settings().window());
   scale.share = total / scale.clock_examples;
   scale.age = lockstep ? 0 : aged / total;
   if (!lockstep && towers_aged < aged) scale.dense_age = towers_aged / total;
+  if (!lockstep && state.rules() >= kRulesWithWavesInTurn) scale.foresight = foreseen / total;
   if (state.rules() != kFirstRules) scale.progress = state.progress() + scale.share;
   return scale;
 }

@@ -1,6 +1,8 @@
 // How much a round counts for: its share of a clock, the age of its reads, and its learning rates.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "core/model/round_scale.h"
 #include "core/model/table_set.h"
 #include "core/protocol/ledger/ledger.h"
@@ -26,7 +28,11 @@ void ForEachPushedTable(const pb::LedgerState& state, const pb::Step& step, cons
 // Call for a worker's join and for each of its steps. One that idles counts in no clock's weight.
 void MarkActive(pb::WorkerRecord& worker, const pb::LedgerState& state);
 
-// `ledger` has applied the manifest's steps and nothing else of it.
-RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest);
+// The weight of each worker's latest step, where the ledger has yet to apply that.
+using LatestWeights = absl::flat_hash_map<MemberId, uint64_t>;
+
+// `ledger` has applied the manifest's steps and nothing else of it, or else they are in `latest`.
+RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest,
+                      const LatestWeights& latest = {});
 
 }  // namespace paceline
