@@ -25,6 +25,7 @@ class TowerReads {
 
  private:
   void AwaitQuorum(Deadline deadline);
+  void AwaitPreview(Deadline deadline);
   Read::State ServeWithPreview(std::span<const TableKeys> tables, const OpenStep& step,
                                Deadline deadline);
 

@@ -20,7 +20,7 @@ using Status = paceline::Ticket::Status;
 constexpr size_t kWidth = 16, kSpread = 64, kDim = kSpread * kWidth, kRows = 24, kDenseRows = 48;
 constexpr size_t kCells = 24, kPassItems = 600, kLanes = 8, kExpireAfter = 50, kMinCount = 3;
 constexpr size_t kLargeRows = 1024, kBlocks = 6, kBlock = kLanes * kLanes;
-constexpr double kClipNorm = 8000, kUnreachedNorm = 1e12;
+constexpr double kClipNorm = 8000;
 constexpr Seconds kTimeout{1};
 
 std::atomic<bool> stopping = false;
@@ -216,7 +216,6 @@ class Client {
     const uint64_t id = next_id_++;
     const int largest = bf16_ || previews_ ? 5 : 1000;
     const float sign = clipped_ ? 1 : -1;
-    const double unclipped = previews_ ? kUnreachedNorm : 0;
     const int token = std::uniform_int_distribution(-largest, largest)(random_);
     const std::string cursor = std::to_string(id);
     const auto dense = std::make_shared<std::vector<float>>(Marks(kDenseRows, 1, id, token));
@@ -233,19 +232,19 @@ class Client {
                     {"items", items},
                     {"clipped", clipped_}});
     pending_.emplace(
-        id, step.push({{added_, added_rows_, Marks(added_rows_.size(), 1, id, token)},
-                       {tower_, {}, Marks(kDenseRows, sign, id, token)},
-                       {admitted_, Keys(step.clock() * kCells, kCells), std::vector(kCells, 1.F)},
-                       {descended_, rows_, Marks(kRows, sign, id, token)},
-                       {dense_, {}, *dense, Chance(0.5) ? dense : nullptr},
-                       {steps_, cells, std::vector(kCells, 1.F)},
-                       {rated_, cells, std::vector(kCells, -1.F)},
-                       {fleeting_, cells, std::vector(kCells, 1.F)},
-                       {curved_, {}, blocks},
-                       {adapted_, rows_, gradients}},
-                      {.examples = items.size(),
-                       .cursor = cursor,
-                       .clip_norm = clipped_ ? kClipNorm : unclipped}));
+        id,
+        step.push(
+            {{added_, added_rows_, Marks(added_rows_.size(), 1, id, token)},
+             {tower_, {}, Marks(kDenseRows, sign, id, token)},
+             {admitted_, Keys(step.clock() * kCells, kCells), std::vector(kCells, 1.F)},
+             {descended_, rows_, Marks(kRows, sign, id, token)},
+             {dense_, {}, *dense, Chance(0.5) ? dense : nullptr},
+             {steps_, cells, std::vector(kCells, 1.F)},
+             {rated_, cells, std::vector(kCells, -1.F)},
+             {fleeting_, cells, std::vector(kCells, 1.F)},
+             {curved_, {}, blocks},
+             {adapted_, rows_, gradients}},
+            {.examples = items.size(), .cursor = cursor, .clip_norm = clipped_ ? kClipNorm : 0}));
   }
 
   std::ofstream file_;

@@ -27,8 +27,7 @@ class Client:
         self.reuses = self.lane % 2 == 1 and "previews" not in config
         self.previews, self.clipped = "previews" in config, "clipped" in config
         self.share = 0.95 if self.previews else 0.6
-        unclipped = marks.UNREACHED_NORM if self.previews else None
-        self.clip_norm = marks.CLIP_NORM if self.clipped else unclipped
+        self.clip_norm = marks.CLIP_NORM if self.clipped else None
         self.pending = {}
         self.passes_done = 0
         self.stopping = False

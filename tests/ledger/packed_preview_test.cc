@@ -22,6 +22,7 @@ Payload SliceAt(uint64_t clock, const std::vector<uint32_t>& towers, float move 
         drafts);
     AppendDrafts({.table = size + 1, .shape = 3, .rows = kRows, .width = 3}, drafts);
   }
+  for (Draft& draft : drafts) draft.coarsest = Encoding::kBf16;
   const Payload slice = LayOutSlice(drafts);
   const auto noise = [](uint64_t seed) {
     return static_cast<float>(UnitInterval(Mix(seed)) - 0.5);
@@ -31,7 +32,7 @@ Payload SliceAt(uint64_t clock, const std::vector<uint32_t>& towers, float move 
     for (size_t i = 0; i < draft.values.size(); ++i)
       draft.values[i] = noise(i) / 10 + move * noise(Mix(clock) + i);
   }
-  return NarrowSlice(slice);
+  return RoundSlice(slice, /*seed=*/0);
 }
 
 std::vector<std::string> ContentsOf(const Payload& slice) {

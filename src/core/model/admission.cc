@@ -64,4 +64,13 @@ void Admission::Merge(const Admission& other, int64_t clock) {
   }
 }
 
+void Admission::CopyCount(const Admission& other, uint64_t key, int64_t clock) {
+  AdvanceTo(clock);
+  int64_t age = other.GenerationAt(clock) - other.generation_;
+  for (const KeyCounts& counts : other.by_age_) {
+    if (age++ >= std::ssize(by_age_)) return;
+    if (const uint8_t count = counts.Get(key); count > 0) by_age_[0].Raise(key, count);
+  }
+}
+
 }  // namespace paceline

@@ -31,6 +31,8 @@ class Admission {
   void Merge(const Section& section, int64_t clock);
   // Takes all of the other's counts, as if they were made at `clock`.
   void Merge(const Admission& other, int64_t clock);
+  // Likewise for one key.
+  void CopyCount(const Admission& other, uint64_t key, int64_t clock);
 
   size_t bytes() const { return by_age_[0].bytes() + by_age_[1].bytes(); }
 

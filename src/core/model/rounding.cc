@@ -87,11 +87,6 @@ Payload RoundAnswer(const Payload& answer, const Payload& query) {
   });
 }
 
-Payload NarrowSlice(const Payload& slice) {
-  return Recode(slice, std::nullopt,
-                [](const Section& section) { return NarrowedTo(Encoding::kBf16, section); });
-}
-
 Payload WidenSlice(const Payload& slice) {
   return Recode(slice, std::nullopt, [](const Section&) { return Encoding::kFloat32; });
 }

@@ -21,8 +21,6 @@ inline uint64_t SeedOf(uint64_t member, int64_t clock) { return Mix(member) + cl
 void RoundStep(std::span<Payload> slices, uint64_t member, int64_t clock);
 // Likewise, as far as the query allows, and to the nearest.
 Payload RoundAnswer(const Payload& answer, const Payload& query);
-// Rounds all float32 to bf16, whatever its mark. It is for previews, which are never state.
-Payload NarrowSlice(const Payload& slice);
 
 // Gives float32 again. Throws InvalidArgument for a malformed slice.
 Payload WidenSlice(const Payload& slice);

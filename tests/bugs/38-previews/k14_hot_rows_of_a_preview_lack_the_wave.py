@@ -13,7 +13,6 @@ Cause: src/core/model/hint_maker.cc:WindowInBudget keeps a hint to a quarter of 
   it.
 """
 
-# Open: wrong answer.
 import multiprocessing
 import time
 

@@ -1,4 +1,4 @@
-"""Four PyTorch workers with default settings reach 100 times the loss, in waves, at a rate that is
+"""Four PyTorch workers with previews reach 100 times the loss, in waves, at a rate that is
 calm in lockstep and with preview=False.
 
 The model is a regression on 16 fields of 1,000 ids, so every row is "hot" by the manual. There is
@@ -16,7 +16,6 @@ Cause: the previewed rows lack most of the last wave (see
   bursts with 400 workers is a guess.
 """
 
-# Open: wrong answer.
 import sys
 import time
 
@@ -52,9 +51,7 @@ def train(job, rank, losses):
         lr=0.01,
     )
     with paceline.connect(job) as worker:
-        optimizer = pt.Optimizer(
-            sgd, model, worker, rank=rank, **{"preview": False} if verdict.CONTROL else {}
-        )
+        optimizer = pt.Optimizer(sgd, model, worker, rank=rank, preview=not verdict.CONTROL)
         for index in optimizer.steps(range(len(losses))):
             ids = torch.randint(IDS, (512, FIELDS)) + torch.arange(FIELDS) * IDS
             loss = torch.nn.functional.huber_loss(

@@ -12,7 +12,6 @@ Cause: src/core/model/preview.cc:PreviewOf narrows the whole preview by its tota
   (IsWorthNarrowing), whatever the table and the readers' bits.
 """
 
-# Open: wrong answer.
 import time
 
 import torch
@@ -28,14 +27,13 @@ def train(job, rank, worst):
     model = torch.nn.Linear(70_000, 1)
     torch.nn.init.constant_(model.bias, 12345)
     with paceline.connect(job) as worker:
-        options = {"preview": False} if verdict.CONTROL else {}
         optimizer = pt.Optimizer(
             torch.optim.SGD(model.parameters(), lr=0.1),
             model,
             worker,
             rank=rank,
             bits=32,
-            **options,
+            preview=not verdict.CONTROL,
         )
         for _ in optimizer.steps(range(100)):
             error = model(torch.zeros(70_000)) - 12345

@@ -13,7 +13,6 @@ Cause: src/core/protocol/replica/previewer.cc:FillClock scales a wave of half a 
   a whole one. The commit does not.
 """
 
-# Open: wrong answer.
 import multiprocessing
 import time
 

@@ -14,7 +14,6 @@ Cause: src/core/protocol/replica/previewer.cc:Previewer::WeighWaves clips by Nor
   Buffers that are computed on the preview are then pushed for good.
 """
 
-# Open: wrong answer.
 import time
 
 import torch
@@ -37,14 +36,13 @@ def train(job, rank, worst):
     torch.manual_seed(rank)
     model = make()
     with paceline.connect(job) as worker:
-        options = {"preview": False} if verdict.CONTROL else {}
         optimizer = pt.Optimizer(
             torch.optim.SGD(model.parameters(), lr=0.05),
             model,
             worker,
             rank=rank,
             clip_norm=1,
-            **options,
+            preview=not verdict.CONTROL,
         )
         for index in optimizer.steps(range(STEPS)):
             x = torch.randn(256, 4)

@@ -15,7 +15,6 @@ Cause: src/core/protocol/replica/previewer.cc, Previewer::MakePreview, copies th
   the memory was not profiled.
 """
 
-# Open: broken promise.
 import multiprocessing
 import re
 import subprocess

@@ -156,7 +156,7 @@ class Replica {
   ServedShard served_;
   StagingArea staging_area_;
   RequestDispatcher dispatcher_;
-  Previewer previewer_{config_, host_, ledger_, served_, [this] { return CaughtUp(); }};
+  Previewer previewer_{config_, host_, ledger_, served_, memory_, [this] { return CaughtUp(); }};
   ImageCache images_;
   Archive archive_;
   PeerWatch watch_;
