@@ -65,7 +65,7 @@ def _assign_if(
     fields = (it if isinstance(it, int) else _names(it) for it in condition)
     described = _native.Condition(*fields)
     conflict, version, stepped_at = ctypes.c_int(), ctypes.c_uint64(), ctypes.c_uint64()
-    request = Request.of_updates(worker._catalog, updates)
+    request = Request.of_updates(worker._catalog, updates, timeout)
     arguments = *request.arguments, ctypes.byref(described), _convert.seconds(timeout)
     results = ctypes.byref(conflict), ctypes.byref(version), ctypes.byref(stepped_at)
     _native.call("worker_assign_if", worker._handle.pointer, *arguments, *results)

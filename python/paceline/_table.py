@@ -161,11 +161,13 @@ class Request:
         return cls._of(catalog, queries, timeout, Arrays.of_query)
 
     @classmethod
-    def of_updates(cls, catalog: Catalog, updates: Updates) -> "Request":
+    def of_updates(
+        cls, catalog: Catalog, updates: Updates, timeout: float | None = None
+    ) -> "Request":
         return cls._of(
             catalog,
             updates,
-            None,
+            timeout,
             lambda table, rows: Arrays.of_update(table.name, table.dim, rows),
         )
 

@@ -147,7 +147,7 @@ class Worker:
         It waits for this worker's pushes, then for its own commit, and works after close too.
         It is applied whole or not at all, and holds 1 GiB at most.
         """
-        request = Request.of_updates(self._catalog, updates)
+        request = Request.of_updates(self._catalog, updates, timeout)
         seconds = _convert.seconds(timeout)
         _native.call("worker_assign", self._handle.pointer, *request.arguments, seconds)
 

@@ -23,6 +23,16 @@ def test_list_gives_rows_and_bytes_also_with_a_replica_down(up):
     assert cluster.run("table", "list").splitlines()[1].split()[:2] == ["ads", "5000"]
 
 
+def test_the_adapters_own_tables_cannot_be_made_to_forget(up):
+    cluster = up()
+    with cluster.connect("w") as worker:
+        worker.sparse("paceline.model", dim=1)
+    for option in "expire_after", "min_count":
+        with pytest.raises(paceline.InvalidArgument, match="own records"):
+            paceline.set_table("paceline.model", cluster.job, **{option: 2})
+        paceline.set_table("paceline.model", cluster.job, **{option: None})
+
+
 @pytest.mark.parametrize("dim", [2, 5])
 def test_a_dropped_name_starts_afresh_everywhere(up, tmp_path, dim):
     cluster, keys = up(mode="async"), np.arange(100)

@@ -102,10 +102,19 @@ uint64_t GrowthOnFullestShard(Operator& job, const pb::TableChange& change, Dura
   return 0;
 }
 
+void RequireRecordsKept(const pb::TableChange& change) {
+  const bool forgets = change.expire_after() > 0 || change.min_count() > 0;
+  if (!forgets || !change.name().starts_with("paceline.")) return;
+  throw InvalidArgument(fmt::format(
+      "table '{}' holds Paceline's own records, so it takes no expire_after or min_count",
+      change.name()));
+}
+
 int Set(const TableArguments& options) {
   pb::Command command;
   command.mutable_alter()->set_name(options.name);
   for (const std::string& each : options.assignments) AddAssignment(each, *command.mutable_alter());
+  RequireRecordsKept(command.alter());
   Operator job(options.job);
   command.mutable_alter()->set_shard_bytes(
       GrowthOnFullestShard(job, command.alter(), FromSeconds(options.timeout)));

@@ -10,7 +10,6 @@ Cause: python/paceline/_table.py, Request.of_updates looks the tables up with no
   Worker.assign cannot give one.
 """
 
-# Open: hang.
 import subprocess
 import sys
 import threading
