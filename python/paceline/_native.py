@@ -195,6 +195,7 @@ _PARAMETERS = {
     "worker_load": (_P, _P, c_double, _P),
     "worker_tables": (_P, c_double, _P),
     "worker_lr": (_P, _P, _P),
+    "worker_rate_changes": (_P, _P),
     "worker_assign": (_P, _P, c_size_t, c_double),
     "worker_assign_if": (_P, _P, c_size_t, _P, c_double, _P, _P, _P),
     "worker_declare_since": (_P, _P),

@@ -32,6 +32,14 @@ paceline_result paceline_worker_lr(const paceline_worker* worker, const paceline
   return Guard([&] { *lr = worker->object.lr(table->object); });
 }
 
+paceline_result paceline_worker_rate_changes(const paceline_worker* worker, const char** changes) {
+  return Guard([&] {
+    thread_local std::string latest;
+    latest = worker->object.rate_changes();
+    *changes = latest.c_str();
+  });
+}
+
 paceline_result paceline_worker_assign(paceline_worker* worker, const paceline_rows* updates,
                                        size_t count, double timeout) {
   return Guard([&] { worker->object.assign(Updates(updates, count), Seconds(timeout)); });

@@ -37,7 +37,6 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
     for (const uint32_t number : ledger.TablesChangedAfter(beat.catalog_version())) {
       pb::TableRecord& table = *view.add_changed_tables() = state.tables(static_cast<int>(number));
       table.set_number(number);
-      table.clear_former_rates();
       table.clear_former_options();
     }
   }
