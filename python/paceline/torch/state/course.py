@@ -167,6 +167,11 @@ class Course:
         if self._epochs is not None:
             self._epochs.own_loops.note_end(batches)
 
+    def most_own_batches(self, timeout: float | None) -> int:
+        """That any rank has had in the loop that ends, or 0 if that is not known."""
+        with self._records.within(timeout):
+            return 0 if self._epochs is None else self._epochs.own_loops.most_batches()
+
     def save_own_loops(self, timeout: float | None) -> None:
         if self._epochs is not None:
             with self._records.within(timeout):

@@ -24,6 +24,7 @@ class OwnLoops:
         self._is_nameless = rank is None and not records.worker._is_named
         owner = f"worker {records.worker.name}" if rank is None else f"rank {rank}"
         self._of = f"{'a nameless worker' if self._is_nameless else owner} in epochs {epochs}"
+        self._epochs = epochs
         self._unwritten: dict[str, list[Atom]] = {}
         self._session, self._epoch, self._workers = records.worker._session, 0, 0
         self.come_to(0, 0, None, {})
@@ -32,7 +33,7 @@ class OwnLoops:
         """Any loop begins. The job has made `later_edit` after it, and the script has `values`."""
         self._unwritten = self._unwritten if epoch == self._epoch else {}
         self._epoch, self._record = epoch, f"loop {loop} of {self._of}"
-        self._later_edit, self._values = later_edit, values
+        self._loop, self._later_edit, self._values = loop, later_edit, values
         self._is_own = self._has_gradient = False
 
     def recall(self, workers: int) -> int | None:
@@ -43,6 +44,15 @@ class OwnLoops:
         with records.snapshot() as snapshot:
             self._state.load(records.entries(self._record, snapshot))
         return int(found["batches"])
+
+    def most_batches(self) -> int:
+        """That any rank has ended this loop after."""
+        names = [
+            f"loop {self._loop} of rank {it} in epochs {self._epochs}"
+            for it in range(self._workers)
+        ]
+        ends = filter(self._is_of_this_loop, self._records.get_each(names).values())
+        return max((int(it["batches"]) for it in ends), default=0)
 
     def note_gradient(self) -> None:
         self._has_gradient = self._is_own
