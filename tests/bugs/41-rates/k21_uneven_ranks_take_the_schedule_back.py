@@ -11,7 +11,6 @@ Cause: python/paceline/torch/loop/schedule.py:Schedule.finish leaves an unnamed 
   rank's own count, and the epoch's end gives rank 0's to all.
 """
 
-# Open: wrong answer.
 import torch
 
 import paceline

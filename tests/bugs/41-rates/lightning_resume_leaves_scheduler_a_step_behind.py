@@ -10,7 +10,6 @@ Cause: python/paceline/torch/loop/schedule.py:Schedule.close counts a loop's las
   that step, and an unnamed schedule goes on from what is loaded.
 """
 
-# Open: wrong answer.
 import logging
 import warnings
 

@@ -11,7 +11,6 @@ Cause: python/paceline/torch/loop/groups.py:Groups.bind keeps the table's declar
   lr_scale=10, and show_job_rates multiplies where it should replace.
 """
 
-# Open: wrong answer.
 import torch
 from torch import nn
 

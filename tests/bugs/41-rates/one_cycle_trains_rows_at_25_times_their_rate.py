@@ -12,7 +12,6 @@ Cause: python/paceline/torch/loop/groups.py:Groups._group takes `initial_lr` as 
   rate, which OneCycleLR sets to max_lr / div_factor (and it takes 1.0 for a rate of 0). bind()
   scales tables with their own optimizer by that base.
 """
-# Open: wrong answer.
 # Variants: --from-zero
 
 import sys

@@ -12,7 +12,6 @@ Cause: python/paceline/torch/loop/groups.py:Groups.bind knows only the declared 
   operator.
 """
 
-# Open: wrong answer.
 import torch
 from torch import nn
 

@@ -13,7 +13,6 @@ Cause: python/paceline/torch/loop/groups.py:Groups.show_job_rates moves the base
   unscaled.
 """
 
-# Open: wrong answer.
 import os
 import signal
 

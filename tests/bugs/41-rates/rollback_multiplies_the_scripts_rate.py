@@ -12,7 +12,6 @@ Cause: python/paceline/torch/loop/groups.py:Groups.bind turns a script's own rat
   table's rate goes back.
 """
 
-# Open: wrong answer.
 import torch
 from torch import nn
 

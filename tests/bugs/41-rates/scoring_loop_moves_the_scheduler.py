@@ -13,7 +13,6 @@ Cause: python/paceline/torch/loop/loops.py:Loops._schedule assumes the optimizer
   the assumption is never checked.
 """
 
-# Open: wrong answer.
 import torch
 
 import paceline

@@ -473,21 +473,6 @@ def test_a_rollback_amid_a_step_may_take_a_named_schedule_away(job, tmp_path):
         assert positions(*script, BATCHES[:4], roll_back) == [0, 1, 2, 0, 1, 2, 3]
 
 
-def test_groups_show_the_operators_rate_and_a_restart_keeps_it(job):
-    def script(stops):
-        with contextlib.suppress(Killed), paceline.connect(job, "w") as worker:
-            model, optimizer = wrap(worker)
-            for epoch in optimizer.epochs("run", 2):
-                kill_at(1)(epoch if stops else 0)
-                train_pass(model, optimizer, a_pass(f"epoch {epoch}"))
-                optimizer.param_groups[0]["lr"] /= 2
-        return optimizer.param_groups[0]["lr"]
-
-    assert script(stops=True) == 0.05
-    command(job, "lr", 0.01)
-    assert script(stops=False) == pytest.approx(0.0025)
-
-
 def test_rows_with_their_own_optimizer_follow_their_groups_schedule(worker):
     model, theirs = pt.convert(Model(), optimizer=paceline.SGD(lr=0.3)), Model()
     rows = {"params": [theirs.user.weight, theirs.ad.weight], "lr": 0.3}
@@ -523,7 +508,6 @@ def test_a_scheduler_that_the_script_saves_and_loads_counts_no_step_twice(job, t
             torch.save(script[2].state_dict(), tmp_path / "scheduler")
         kill_at(6)(count)
 
-    paceline.checkpoint(tmp_path / "empty", job)
     with launch(job) as script:
         positions(*script, a_pass("first", items=10))
         positions(*script, a_pass("second"), at)
@@ -531,10 +515,20 @@ def test_a_scheduler_that_the_script_saves_and_loads_counts_no_step_twice(job, t
         script[2].load_state_dict(torch.load(tmp_path / "scheduler"))
         assert positions(*script, a_pass("first", items=10)) == []
         assert positions(*script, a_pass("second")) == [7, 8]
+
+
+@pytest.mark.parametrize("ahead", [1, 3, 20])
+def test_a_loaded_scheduler_that_is_ahead_repeats_its_rates_or_is_refused(job, tmp_path, ahead):
+    paceline.checkpoint(tmp_path / "empty", job)
+    with launch(job) as first:
+        positions(*first, a_pass("all", 1), kill_at(ahead + 1))
     paceline.restore(tmp_path / "empty", job, replace=True)
-    with launch(job) as script, pytest.raises(paceline.InvalidArgument, match="do not load"):  # noqa: PT012
-        script[2].load_state_dict(torch.load(tmp_path / "scheduler"))
-        positions(*script, a_pass("second"))
+    with launch(job) as script:
+        script[2].load_state_dict(first[2].state_dict())
+        script[1].param_groups[0]["lr"] = first[1].param_groups[0]["lr"]
+        refused = pytest.raises(paceline.InvalidArgument, match="do not load")
+        with refused if ahead == 20 else contextlib.nullcontext():
+            assert positions(*script, a_pass("all", 1)) == list(range(35))
 
 
 def adding_a_group(model, optimizer, _, kept):

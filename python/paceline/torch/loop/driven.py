@@ -1,16 +1,17 @@
 """A scheduler that loops move. Its position is a function of the data, so the job stores none."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import torch
 
 from paceline._errors import InvalidArgument
 from paceline.torch.loop.overriding import original_class, override
-from paceline.torch.loop.schedulers import count_of, load_state, state_of
+from paceline.torch.loop.schedulers import count_of, load_state, state_of, steps_of
 
 Options = dict[str, Any]
-_POSITIONS = "paceline_positions"
+_TRAILS = "paceline_positions"
+_RECENT_STEPS = 16  # A drop takes at most the job's `window`, which is 4 by default.
 
 
 def rates_of(groups: Sequence[Options]) -> list[Options]:
@@ -33,8 +34,16 @@ def _plain(option: Any) -> Any:
     return tuple(map(float, option)) if isinstance(option, tuple | list) else float(option)
 
 
+class _Trail(NamedTuple):
+    """How far a scheduler has come in one course."""
+
+    position: int = 0
+    recent: tuple[list[Options], ...] = ()  # The rates of the steps before that, which may recur.
+    rates_at_end: list[Options] | None = None  # If the course's data has run out.
+
+
 class _Place(NamedTuple):
-    position: int
+    trail: _Trail
     state: list[dict[str, Any]]
     rates: list[Options]
 
@@ -48,62 +57,117 @@ class Driven:
         self.skips_a_call = False  # The next is for a step that a loop has counted already.
         self.courses: set[str] = set()  # In which loops of this process have placed it.
         self._is_held = False
+        self._is_repeating = False  # The groups have the rates of a step before `_first`.
         self._course: str | None = None
-        self._position = 0
-        self._first: _Place | None = None
+        self._trail = _Trail()
+        self._first = _Place(self._trail, [], [])  # From which it replays.
         self._as_left: object = None
+        self._on_call: Callable[[], None] = lambda: None
+        self._unplaced: _Place | None = None  # As it came, with steps that are of no course.
         override(scheduler, step=lambda _, *args, **options: self._called(*args, **options))
 
     @property
-    def positions(self) -> dict[str, int]:
+    def trails(self) -> dict[str, tuple[Any, ...]]:
         """By course, since a later loop may go on with one.
 
         They are in the scheduler's own state, so one that a script saves and loads has them too.
         """
-        return dict(getattr(self.scheduler, _POSITIONS, {}))
+        kept = getattr(self.scheduler, _TRAILS, {})  # Release 0.8.0 has saved bare positions.
+        return {course: (it,) if isinstance(it, int) else it for course, it in kept.items()}
 
-    @positions.setter
-    def positions(self, positions: dict[str, int]) -> None:
-        setattr(self.scheduler, _POSITIONS, positions)
+    @trails.setter
+    def trails(self, trails: dict[str, tuple[Any, ...]]) -> None:
+        setattr(self.scheduler, _TRAILS, trails)
 
-    def hold(self, course: str | None) -> None:
-        """From here on, only go_to() moves it."""
+    @property
+    def position(self) -> int:
+        return self._trail.position
+
+    def adopt(self, course: str, origin: int) -> None:
+        """Release 0.7.0 kept no trails. The steps that it came with beyond `origin` are these."""
+        self._note_if_unplaced()
+        if course not in self.trails and (came := self._unplaced) is not None:
+            trails = self.trails | {course: (came.trail.position - origin,)}
+            load_state(self.scheduler, came.state)
+            set_rates(self._groups, came.rates)
+            self.trails = trails
+
+    def hold(self, course: str | None, on_call: Callable[[], None]) -> None:
+        """From here on, only go_to() moves it, and the script's step() leads to `on_call`."""
+        self._note_if_unplaced()
+        self._on_call = on_call
         goes_on = course is not None and course == self._course and self._as_left == self._looks()
         self._course, self._is_held = course, True
-        self._position = 0 if course is None else self.positions.get(course, 0)
-        if not goes_on:  # Otherwise it can go back further, as for a step dropped after a break.
-            self._first = _Place(self._position, state_of(self.scheduler), rates_of(self._groups))
+        if goes_on:  # A rollback may then take it back into the last loop.
+            return
+        trail, rates = _Trail(*self.trails.get(course or "", ())), rates_of(self._groups)
+        is_changed_since_end = trail.rates_at_end not in (None, rates)
+        self._trail = _Trail(trail.position) if is_changed_since_end else trail
+        self._first = _Place(self._trail, state_of(self.scheduler), rates)
 
     def release(self) -> None:
+        """The script gets its latest change back, even if the loop has not come so far again."""
+        if self._is_repeating:
+            self.go_to(self._trail.position)
         self._is_held, self._as_left = False, self._looks()
+        self._on_call = lambda: None
+
+    def take_back(self, position: int) -> None:
+        """After release(), unless the script has moved it or set a rate since."""
+        if self._as_left == self._looks():
+            self.go_to(position)
+            self.release()
 
     def go_to(self, position: int) -> None:
         """Going back restores the first state, and replays."""
-        assert self._first is not None
-        if position < self._first.position - 1:  # A loop's end may have rounded up by one.
-            raise InvalidArgument(
-                f"the scheduler has made {self._first.position} steps of {self._course}, and the "
-                f"job has only {position}. Start the script again, and do not load the "
-                "scheduler's state: the loop puts it where the job is"
-            )
-        if max(position, self._first.position) < self._position:
+        if self._is_repeating or position < self._trail.position:
             load_state(self.scheduler, self._first.state)
             set_rates(self._groups, self._first.rates)
-            self._position = self._first.position
-        while self._position < position:
+            self._trail, self._is_repeating = self._first.trail, False
+        if position < self._trail.position:
+            self._repeat(position)
+        while self._trail.position < position:
+            recent = (*self._trail.recent, rates_of(self._groups))
             self._step()
-            self._position += 1
+            self._trail = _Trail(self._trail.position + 1, recent[-_RECENT_STEPS:])
+        self._keep_trail()
+
+    def note_end(self) -> None:
+        """No step comes again, but more data may fill up a short last one."""
+        self.go_to(self._trail.position)
+        self._trail = _Trail(self._trail.position, self._trail.recent[-1:], rates_of(self._groups))
+        self._keep_trail()
+
+    def _repeat(self, position: int) -> None:
+        """A step that an earlier loop has counted, and the job has dropped, keeps its rates."""
+        back, recent = self._trail.position - position, self._trail.recent
+        if back <= len(recent):
+            set_rates(self._groups, recent[-back])
+            self._is_repeating = True
+        elif back > 1:  # A loop's end may have rounded up by one.
+            raise InvalidArgument(
+                f"the scheduler has made {self._trail.position} steps of {self._course}, and the "
+                f"job has only {position}. Start the script again, and do not load the "
+                "scheduler's state: the loop puts it where the job is. Or, to go on from where "
+                "the scheduler is, give the loop a new name as schedule="
+            )
+
+    def _keep_trail(self) -> None:
         if self._course is not None:
             self.courses.add(self._course)
-            self.positions |= {self._course: self._position}
+            self.trails |= {self._course: tuple(self._trail)}
 
     @property
     def _groups(self) -> list[Options]:
         groups: list[Options] = self.scheduler.optimizer.param_groups
         return groups
 
+    def _note_if_unplaced(self) -> None:
+        if not self.trails and (steps := steps_of(self.scheduler)) > 0:
+            self._unplaced = _Place(_Trail(steps), state_of(self.scheduler), rates_of(self._groups))
+
     def _looks(self) -> object:
-        return count_of(self.scheduler), rates_of(self._groups), self.positions
+        return count_of(self.scheduler), rates_of(self._groups), self.trails
 
     def _step(self, *args: Any, **options: Any) -> None:
         original_class(self.scheduler).step(self.scheduler, *args, **options)
@@ -117,3 +181,4 @@ class Driven:
         if not (self._is_held or self.skips_a_call):
             self._step(*args, **options)
         self.calls, self.skips_a_call = self.calls + 1, False
+        self._on_call()

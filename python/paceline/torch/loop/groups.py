@@ -1,7 +1,9 @@
-"""Follows an optimizer's parameter groups, and says at what rate each table is trained."""
+"""Follows an optimizer's parameter groups, and says at what rate each table is trained.
 
-import logging
-import math
+A table trains at its group's `lr`, times its own rate over the group's named rate. Its own rate is
+the named one, unless `paceline lr` has replaced that or the table has an optimizer of its own.
+"""
+
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -13,6 +15,14 @@ from torch.optim import SparseAdam
 import paceline
 from paceline._errors import InvalidArgument
 from paceline._options import Optimizer
+from paceline.torch.loop.operator_rates import (
+    NO_CHANGE,
+    Change,
+    OperatorRates,
+    Records,
+    note_named_before,
+)
+from paceline.torch.loop.schedulers import unscheduled_rate
 from paceline.torch.loop.translate import (
     for_rows_or_scalar,
     has_state,
@@ -25,7 +35,10 @@ from paceline.torch.loop.translate import (
 from paceline.torch.model.layout import Layout
 from paceline.torch.tables.intercept import plain
 
-_BASE = "paceline_base_rate"
+# The rate that a group was made with. It is in the group, so it is saved wherever `lr` is.
+NAMED = "paceline_named_lr"
+# Up to release 0.8.0, `paceline lr` changed a group's `lr`. This was saved as its tables' rate.
+_OLD_BASE = "paceline_base_rate"
 Options = list[dict[str, Any]]
 
 
@@ -34,14 +47,29 @@ class Group:
     options: dict[str, Any]  # One of param_groups.
     owner: torch.optim.Optimizer
     first: Optimizer  # Its formula before any schedule.
+    initial_rate: float  # With which releases up to 0.8.0 declared its tables.
 
 
 @dataclass
 class _Trained:
     group: Group
-    base_rate: float  # What the group's rate is when the table's needs no scaling.
+    declared_rate: float
     momentum: float | None  # As declared.
     has_own_optimizer: bool
+    named_rate: float = 0.0  # As the job was last told,
+    named_after: Change = NO_CHANGE  # and the operator's latest change when it first heard of that.
+
+    def rate_to_name(self) -> float:
+        group, named = self.group, self.group.options[NAMED] or 1.0
+        is_declarer = named == rate_of(group.first) and group.initial_rate == self.declared_rate
+        return self.declared_rate if is_declarer and not self.has_own_optimizer else named
+
+    def scale(self, rate: float, change: Change) -> float:
+        """The servers multiply it by the declared rate, or by that of `change`."""
+        if self.has_own_optimizer or change.is_after(self.named_after):
+            return rate / self.named_rate
+        in_force = self.declared_rate if change == NO_CHANGE else change.lr
+        return rate / in_force if in_force else 1.0
 
 
 class Groups:
@@ -49,6 +77,7 @@ class Groups:
         self,
         optimizers: Sequence[torch.optim.Optimizer],
         layout: Layout,
+        worker: paceline.Worker,
         age_aware: bool,
         clip: float,
         summed_accumulator: float,
@@ -63,6 +92,10 @@ class Groups:
         self._layout, self._weights = layout, {**layout.parameters, **layout.tables}
         # The job has no table for a parameter that is empty or of integers.
         self._known = set(map(id, [*layout.model.parameters(), *self._weights.values()]))
+        self._worker = worker
+        self._pushed_at = -1  # The clock of the latest push.
+        self._named: object = None  # What name_rates() has last gone by.
+        self._named_early: set[float] = set()  # By an earlier release. The job has yet to hear.
         self._groups: list[Group] = []
         self._group_of: dict[int, Group] = {}
         self._tables: dict[str, _Trained] = {}
@@ -178,55 +211,66 @@ class Groups:
                 continue
             conversion = self._layout.conversions.get(name)
             own = conversion is not None and conversion.optimizer is not None
-            table, first = stored[name], rate_of(group.first)
-            # A script that names the declared rate follows `paceline lr`. Another gets its own.
-            base = first if own or first == rate_of(table.optimizer) else table.lr
-            self._tables[name] = _Trained(group, base, momentum_of(table.optimizer), own)
+            rule = stored[name].optimizer
+            self._tables[name] = _Trained(group, rate_of(rule), momentum_of(rule), own)
+        self._named = None
 
-    def show_job_rates(self, stored: Mapping[str, paceline.TableInfo]) -> None:
-        """Puts a rate that `paceline lr` has set into param_groups."""
+    def require_tables(self, stored: Mapping[str, paceline.TableInfo]) -> None:
         if gone := [name for name in self._tables if name not in stored]:
             raise InvalidArgument(
                 f"the job no longer has the tables {gone}: they were dropped, or it was rolled "
                 "back to before them. Start again with a fresh model and optimizer"
             )
-        for group in self._groups:
-            tables = {
-                name: table
-                for name, table in self._tables.items()
-                if table.group is group and not table.has_own_optimizer and table.base_rate
-            }
-            factors = [stored[name].lr / table.base_rate for name, table in tables.items()]
-            if all(factor == 1 for factor in factors):
-                continue
-            alike = all(math.isclose(factor, factors[0]) for factor in factors)
-            if "initial_lr" in group.options or not alike or not factors[0]:
-                logging.getLogger("paceline").warning(
-                    "`paceline lr` multiplies the rates that param_groups shows by %s",
-                    ", ".join(sorted({f"{factor:g}" for factor in factors})),
-                )
-                continue
-            group.options["lr"] = float(f"{group.options['lr'] * factors[0]:.15g}")
-            for name, table in self._tables.items():
-                if table.group is group:
-                    table.base_rate = (
-                        stored[name].lr if name in tables else table.base_rate * factors[0]
-                    )
 
-    def with_bases(self, options: Options) -> Options:
-        """The groups' options for saving, with what `paceline lr` had made their rates mean."""
-        return [it | {_BASE: base} for it, base in zip(options, self._bases(), strict=True)]
+    def name_rates(self, records: Records) -> None:
+        """Tells the job of named rates that are new to it, or that a rollback has taken away."""
+        now = self._worker.rolled_back_at, [group.options[NAMED] for group in self._groups]
+        if now == self._named:
+            return
+        for rate in self._named_early:
+            note_named_before(records, rate)
+        operator = OperatorRates(self._worker)
+        own: dict[float, dict[str, Change]] = {}
+        for name, table in self._tables.items():
+            if not self._has_had(name, rate := table.rate_to_name(), operator):
+                # A change that has come since a rollback is still later than this script's word.
+                latest = operator.at(name)
+                is_later = rate == table.named_rate and latest.boundary > self._pushed_at
+                own.setdefault(rate, {})[name] = table.named_after if is_later else latest
+        found: dict[str, Change] = {}
+        for rate, tables in own.items():
+            found |= operator.name(records, rate, tables)
+        for name, table in self._tables.items():
+            table.named_rate, table.named_after = table.rate_to_name(), found.get(name, NO_CHANGE)
+        self._named = now
 
-    def at_job_rates(self, saved: Options) -> Options:
-        """Those options, with any change that `paceline lr` has made since."""
-        saved = [dict(options) for options in saved]
-        for options, base in zip(saved, self._bases(), strict=False):
-            if (then := options.pop(_BASE, None)) and base and then != base:
-                options["lr"] = options["lr"] * base / then
+    def upgraded(self, groups: Options, saved: Options) -> Options:
+        """Options that were saved for those groups, with the named rate if they lack it."""
+        saved, operator = [dict(options) for options in saved], OperatorRates(self._worker)
+        for group, options in zip(groups, saved, strict=False):
+            base, name = options.pop(_OLD_BASE, None), self._table_of(group)
+            if not base or name is None or base == (rate := self._tables[name].rate_to_name()):
+                continue
+            if self._has_had(name, rate, operator):
+                options[NAMED] = base
+            elif (change := operator.at(name)) != NO_CHANGE and change.lr != base:
+                self._named, self._named_early = None, self._named_early | {rate}
         return saved
 
-    def tunings(self, tables: Iterable[str]) -> tuple[dict[str, float], dict[str, float]]:
+    def upgrade_loaded(self, group: dict[str, Any], loaded: dict[str, Any]) -> None:
+        """For a state_dict() of those releases, whose `lr` had the operator's change in it."""
+        operator, name = OperatorRates(self._worker), self._table_of(group)
+        if NAMED in loaded or name is None:
+            return
+        rate = float(loaded.get("initial_lr", operator.at(name).lr))
+        if rate and operator.has_set(name, rate):
+            group[NAMED] = rate
+
+    def tunings(
+        self, tables: Iterable[str], clock: int
+    ) -> tuple[dict[str, float], dict[str, float]]:
         """The lr_scale and the momentum of a push to these tables."""
+        operator, self._pushed_at = OperatorRates(self._worker), clock
         now = {group: self._tuning(group) for group in self._groups}
         scales, momenta = {}, {}
         for name in tables:
@@ -234,16 +278,28 @@ class Groups:
                 raise InvalidArgument(self._unaccepted[name])
             table = self._tables[name]
             rate, momentum = now[table.group]
-            if rate != table.base_rate and table.base_rate:
-                scales[name] = rate / table.base_rate
+            if rate and table.has_own_optimizer and not table.group.options[NAMED]:
+                raise InvalidArgument(
+                    f"{name} has an optimizer of its own, whose rate is multiplied as its group's "
+                    "is, but that group was made with lr=0. Make it with its full rate, and set "
+                    "it to 0 below Optimizer(...)"
+                )
+            if (scale := table.scale(rate, operator.at(name, clock))) != 1:
+                scales[name] = scale
             if momentum != table.momentum and momentum is not None and not table.has_own_optimizer:
                 momenta[name] = momentum
         return scales, momenta
 
-    def _bases(self) -> list[float | None]:
-        tables = (it for it in self._tables.values() if not it.has_own_optimizer)
-        bases = {id(table.group.options): table.base_rate for table in tables}
-        return [bases.get(id(options)) for it in self._optimizers for options in it.param_groups]
+    def _has_had(self, name: str, rate: float, operator: OperatorRates) -> bool:
+        """A script that names a rate which the table has had asks for its present one."""
+        table = self._tables[name]
+        return (
+            table.has_own_optimizer or rate == table.declared_rate or operator.has_set(name, rate)
+        )
+
+    def _table_of(self, group: dict[str, Any]) -> str | None:
+        tables = (it for it in reversed(self._tables.items()) if not it[1].has_own_optimizer)
+        return next((name for name, table in tables if table.group.options is group), None)
 
     def _move(self, name: str, group: Group) -> None:
         table = self._tables[name]
@@ -271,9 +327,10 @@ class Groups:
 
     def _group(self, owner: torch.optim.Optimizer, options: dict[str, Any]) -> Group:
         rule = self._translate(owner, options)
+        named = options.setdefault(NAMED, float(unscheduled_rate(owner, options)))
         # A rate of 0 could not be scaled up.
-        rate = float(options.get("initial_lr", options["lr"])) or 1.0
-        return Group(options, owner, tuned(rule, rate, options.get("max_momentum")))
+        first = tuned(rule, named or 1.0, options.get("max_momentum"))
+        return Group(options, owner, first, float(options.get("initial_lr", named)) or 1.0)
 
 
 def _require_no_optimizer_in_backward(name: str, weight: Tensor) -> None:

@@ -83,6 +83,7 @@ class Loop(Iterator[Any]):
         rig.course.begin_step()
         rig.clock = step.clock
         with rig.mirror.blaming_rollback():
+            rig.groups.name_rates(rig.course)
             self.schedule.begin_step(step)
         rig.scaler.begin_step(step)
         rig.gradients.clear()
@@ -97,10 +98,13 @@ class Loop(Iterator[Any]):
         if not worker.stopped:
             is_replay = worker.came_late and not (is_own or self._rig.course.is_in_epoch)
             with self._rig.mirror.blaming_rollback():
-                self.schedule.finish(is_replay)
+                self.schedule.finish(is_replay, self._most_own_batches)
         self._rig.course.end_loop(self.source.timeout)
         self.close()
         self.is_finished = True
+
+    def _most_own_batches(self) -> int:
+        return self._rig.course.most_own_batches(self.source.timeout)
 
     def _note_own_batches(self) -> None:
         if self.source.name is None:

@@ -1,7 +1,6 @@
 """Begins an optimizer's loops, of which one at a time is open."""
 
-from collections.abc import Sequence
-from functools import partial
+from collections.abc import Collection, Sequence
 from typing import Any
 
 import paceline
@@ -16,6 +15,7 @@ from paceline.torch.loop.rig import Rig
 from paceline.torch.loop.schedule import Schedule
 from paceline.torch.loop.schedulers import count_of
 from paceline.torch.loop.source import Plan, Source, length_of
+from paceline.torch.state.old_schedules import OldSchedule
 
 
 class Loops:
@@ -51,8 +51,8 @@ class Loops:
         if source.name is None:
             source.trained_earlier = rig.course.recall_own_loop(rig.workers, plan.timeout)
         with rig.mirror.blaming_rollback():
-            rig.groups.show_job_rates(rig.worker.tables(timeout=plan.timeout))
-        schedule = self._schedule(plan, source)
+            rig.groups.require_tables(stored := rig.worker.tables(timeout=plan.timeout))
+        schedule = self._schedule(plan, source, stored)
         if rig.worker._bookmark.is_used:
             schedule.require_name_for_cursor()
         self._rates.expect_no_call()
@@ -65,6 +65,9 @@ class Loops:
         if self.latest is not None:
             self.latest.close()
             self._require_not_cut_short(self.latest)
+            if self._rig.course.is_in_epoch:
+                with self._rig.mirror.blaming_rollback():
+                    self.latest.schedule.settle()
 
     def settle(self, is_leaving: bool, timeout: float | None) -> None:
         """Called by Worker.close(), and before an export or a checkpoint."""
@@ -113,7 +116,7 @@ class Loops:
                 "which keeps it. Lightning has none, so there give the optimizer a fixed schedule"
             )
 
-    def _schedule(self, plan: Plan, source: Source) -> Schedule:
+    def _schedule(self, plan: Plan, source: Source, stored: Collection[str]) -> Schedule:
         rates, rig = self._rates, self._rig
         told = rates.told if plan.scheduler is None else rates.check(plan.scheduler)
         schedulers = told or ([] if told == [] or rig.course.is_in_epoch else rates.by_default())
@@ -124,18 +127,40 @@ class Loops:
                 "steps(..., schedule=f'day {day}'), and one that was given before goes on. If the "
                 "scheduler moves only between loops, pass scheduler=[]"
             )
+        if plan.schedule is not None:
+            _convert.text("a schedule's name", plan.schedule)
+        judged = next(iter(schedulers or rates.by_default()), None)
+        old = OldSchedule.of(judged, self._observer, stored, plan.timeout)
+        own = old if old and old.is_named(plan.schedule) else None
         has_name = schedulers and plan.schedule is not None
-        named = self._named_schedule(plan.schedule, schedulers) if has_name else None
+        named = self._named_schedule(plan.schedule, schedulers, own) if has_name else None
+        if own and schedulers:
+            self._take_over(own, schedulers[0], bool(told), plan.schedule, source.name)
+        elif own and plan.schedule is not None and not rig.course.is_in_epoch:
+            own.refuse_name_between_loops(plan.schedule)
+        elif old and named and rig.worker._bookmark.is_used and not named.has_begun():
+            old.refuse_new_name_with_cursor(named.name)
+        is_assumed = told is None or bool(own and own.pace != 1 and not own.follows_loops)
         return Schedule(
-            rates, schedulers, told is None, named, source, rig.workers, self._stepped_passes
+            rates, schedulers, is_assumed, named, source, rig.workers, self._stepped_passes
         )
 
-    def _named_schedule(self, name: Any, schedulers: Sequence[Any]) -> NamedSchedule:
-        _convert.text("a schedule's name", name)
+    def _take_over(
+        self, old: OldSchedule, scheduler: Any, is_told: bool, name: str | None, data: str | None
+    ) -> None:
+        if is_told:
+            old.refuse_moving_by_step()
+        if name is not None:
+            self._rates.driven(scheduler).adopt(f"schedule {name}", 0)
+        elif data is not None and (origin := old.origin_in(data)) is not None:
+            self._rates.driven(scheduler).adopt(f"pass {data}", origin)
+
+    def _named_schedule(
+        self, name: Any, schedulers: Sequence[Any], old: OldSchedule | None
+    ) -> NamedSchedule:
         if name not in self._named:
-            course = self._rig.course
-            first = partial(course.old_schedule, name, schedulers[0])
-            named = NamedSchedule(name, self.worker, self._observer, course, first)
+            first = old.position if old else 0
+            named = NamedSchedule(name, self.worker, self._observer, self._rig.course, first)
             self._named[name] = named, schedulers
         named, known = self._named[name]
         if known != schedulers:

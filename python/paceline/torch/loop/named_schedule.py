@@ -7,7 +7,6 @@ count is saved, dropped and rolled back with the steps.
 
 import hashlib
 import math
-from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -35,11 +34,11 @@ class NamedSchedule:
         worker: paceline.Worker,
         observer: paceline.Observer,
         course: Course,
-        first_position: Callable[[], int],
+        first_position: int,
     ) -> None:
         self.name = name
         self._worker, self._observer, self._course = worker, observer, course
-        self._first_position = first_position
+        self.first_position = first_position  # Where release 0.7.0 has left it.
         self._timeout: float | None = None
         self._legs: list[Leg] = []
         self._since: int | None = None  # The rollback after which they were read.
@@ -55,9 +54,7 @@ class NamedSchedule:
         if self._since != self._worker.rolled_back_at:
             self._read_legs()
         while not self._legs or self._legs[-1][:2] != (data, per_step):
-            first = (
-                self._end_of(len(self._legs) - 1, step) if self._legs else self._first_position()
-            )
+            first = self._end_of(len(self._legs) - 1, step) if self._legs else self.first_position
             self._legs.append(Leg(*self._course.put(self._label(), [data, per_step, first])))
             self._pushed = None
         self._count = self._read(len(self._legs) - 1, step)
@@ -75,10 +72,25 @@ class NamedSchedule:
         self._pushed = ticket, self._count + batches
 
     def end_of(self, data: str) -> int | None:
-        """The position after a loop over that data, if the schedule has had any of it."""
+        """The position after a loop over that data, if the schedule has had any of it.
+
+        The next loop over own batches goes on in the same leg, so their end is not rounded up: a
+        scheduler that a restart has loaded could not go back.
+        """
         self._read_legs()
-        legs = [at for at, leg in enumerate(self._legs) if leg.data == data]
-        return self._end_of(legs[-1], self._observer) if legs else None
+        if not (legs := [at for at, leg in enumerate(self._legs) if leg.data == data]):
+            return None
+        position = self._position(legs[-1], self._observer)
+        return math.ceil(position) if data else math.floor(position)
+
+    def saved_position(self) -> int:
+        """Once this worker's last step is saved or dropped."""
+        if self._pushed is not None:
+            self._pushed[0]._settle(self._timeout)
+        return math.floor(self._position(len(self._legs) - 1, self._observer))
+
+    def has_begun(self) -> bool:
+        return bool(self.first_position or self._legs or self._course.get(self._label()))
 
     def _read_legs(self) -> None:
         """Other workers may have added legs, and a rollback may have taken some away."""
@@ -90,7 +102,10 @@ class NamedSchedule:
             self._pushed = None
 
     def _end_of(self, at: int, reader: paceline.Step | paceline.Observer) -> int:
-        return self._legs[at].first + math.ceil(self._read(at, reader) / self._legs[at].per_step)
+        return math.ceil(self._position(at, reader))
+
+    def _position(self, at: int, reader: paceline.Step | paceline.Observer) -> float:
+        return self._legs[at].first + self._read(at, reader) / self._legs[at].per_step
 
     def _read(self, at: int, reader: paceline.Step | paceline.Observer) -> int:
         row = reader.read({TABLE: self._key(at)}, timeout=self._timeout)[TABLE]

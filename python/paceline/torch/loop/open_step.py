@@ -129,6 +129,8 @@ class OpenStep:
                 "skip(everyone=False) to drop this batch alone"
             )
         self._note_cursor(cursor)
+        if has_gradient:
+            self._schedule.note_gradient()
         if rig.scaler.has_overflowed():  # The scale must fall, or every step would overflow.
             self.tally.note_overflow()
             everyone, is_of_part = True, False
@@ -207,6 +209,8 @@ class OpenStep:
         has_gradient = rig.scaler.unscale() if rig.gradients.has_any() else total.weight > 0
         if has_gradient or self._skips_all:
             rig.course.note_gradient()
+        if has_gradient or self._skips_all or total.has_overflowed:
+            self._schedule.note_gradient()
         if has_gradient and not (total.has_overflowed or self._skips_all):
             rig.course.before_change()
             rig.within_hooks(self._send)

@@ -51,7 +51,8 @@ class Push(NamedTuple):
             return Sum().packed(lambda _: 1, {}, counts) if counts else None, {"weightless": True}
         total = self.sum if self.trains else Sum()
         share = 1 / total.weight if self.trains and rig.averages and examples is None else 1
-        lr_scale, momentum = rig.groups.tunings(total.tables() | {it.table for it in alive})
+        tables = total.tables() | {it.table for it in alive}
+        lr_scale, momentum = rig.groups.tunings(tables, self.step.clock)
         updates = total.packed(lambda it: share * rig.groups.sign_of(it), carried, alive + counts)
         return updates, {
             "examples": examples,

@@ -11,7 +11,7 @@ import paceline
 from paceline import _convert
 from paceline._errors import InvalidArgument
 from paceline.torch.loop.driven import Driven, rates_of, set_rates
-from paceline.torch.loop.groups import Groups
+from paceline.torch.loop.groups import NAMED, Groups
 from paceline.torch.loop.overriding import original_class
 from paceline.torch.loop.schedulers import (
     count_of,
@@ -20,6 +20,7 @@ from paceline.torch.loop.schedulers import (
     schedulers_of,
     share_groups,
     state_of,
+    steps_of,
 )
 
 
@@ -90,8 +91,7 @@ class Rates:
 
     def go_on_from(self, scheduler: Any, position: int) -> None:
         """Steps it that far. Later loops count on from there."""
-        reached = next((it for it in count_of(scheduler) if it is not None), 0)
-        for _ in range(position - reached):
+        for _ in range(position - steps_of(scheduler)):
             original_class(scheduler).step(scheduler)
 
     def expect_no_call(self) -> None:
@@ -115,29 +115,29 @@ class Rates:
 
     def saved(self) -> dict[str, Any]:
         """Plain values, with a key for each thing that can change by itself."""
-        saved: dict[str, Any] = {"rates": self._tables.with_bases(self._options())}
+        saved: dict[str, Any] = {"rates": self._options()}
         saved["clip_norm"] = self._wrapper.clip_norm
         for key, each in self._by_key().items():
             driven = self._driven.get(id(each))
-            saved[key] = state_of(each), {} if driven is None else dict(driven.positions)
+            saved[key] = state_of(each), {} if driven is None else driven.trails
         return saved
 
     def restore(self, saved: Mapping[str, Any]) -> None:
         for key, each in self._by_key().items():
             if key not in saved:
                 continue
-            state, positions = saved[key]
+            state, trails = saved[key]
             load_state(each, state)
-            if positions or id(each) in self._driven:
-                self.driven(each).positions = dict(positions)
+            if trails or id(each) in self._driven:
+                self.driven(each).trails = trails
         self._wrapper.clip_norm = saved.get("clip_norm", self._wrapper.clip_norm)
         if "rates" in saved:
-            set_rates(self.groups, self._tables.at_job_rates(saved["rates"]))
+            set_rates(self.groups, self._tables.upgraded(self.groups, saved["rates"]))
 
     def _options(self) -> list[dict[str, Any]]:
         """A scheduler that a later epoch makes begins from `initial_lr`."""
         return [
-            rates | ({"initial_lr": float(group["initial_lr"])} if "initial_lr" in group else {})
+            rates | {key: float(group[key]) for key in ("initial_lr", NAMED) if key in group}
             for group, rates in zip(self.groups, rates_of(self.groups), strict=True)
         ]
 

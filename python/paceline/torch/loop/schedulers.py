@@ -10,7 +10,7 @@ import numpy as np
 import torch
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
-_MADE = "_paceline_schedulers"
+_MADE, _RATES = "_paceline_schedulers", "_paceline_unscheduled_rates"
 
 
 class _Register:
@@ -27,10 +27,19 @@ class _Register:
         if "optimizer" not in vars(scheduler) and isinstance(optimizer, torch.optim.Optimizer):
             self._count += 1
             vars(optimizer).setdefault(_MADE, {})[self._count] = scheduler
+            rates = [(it, unscheduled_rate(optimizer, it)) for it in optimizer.param_groups]
+            vars(optimizer)[_RATES] = rates
         vars(scheduler)["optimizer"] = optimizer
 
 
 LRScheduler.optimizer = _Register()  # type: ignore[assignment]
+
+
+def unscheduled_rate(optimizer: torch.optim.Optimizer, group: dict[str, Any]) -> Any:
+    """The group's rate before any scheduler. OneCycleLR puts another in `initial_lr`."""
+    noted = (rate for it, rate in vars(optimizer).get(_RATES, ()) if it is group)
+    rate = next(noted, group.get("initial_lr", group.get("lr")))
+    return _copied(rate)
 
 
 def schedulers_of(optimizers: Sequence[torch.optim.Optimizer]) -> list[Any]:
@@ -67,6 +76,10 @@ def family_of(scheduler: Any) -> list[Any]:
 def count_of(scheduler: Any) -> list[Any]:
     """It changes with each step()."""
     return [getattr(each, "last_epoch", None) for each in family_of(scheduler)]
+
+
+def steps_of(scheduler: Any) -> int:
+    return next((int(it) for it in count_of(scheduler) if it is not None), 0)
 
 
 def state_of(scheduler: Any) -> list[dict[str, Any]]:

@@ -248,9 +248,6 @@ class Course:
         self._rollbacks.follow()
         return self._records.put_once(name, value)
 
-    def old_schedule(self, name: str, scheduler: Any) -> int:
-        return upgrade.schedule_position(self._records.observer, name, scheduler)
-
     # Between loops.
 
     def refresh(self, timeout: float | None = None) -> None:

@@ -12,7 +12,7 @@ from paceline._errors import InvalidArgument
 from paceline._kept import Kept
 from paceline._packed import Packed
 from paceline.torch.model.encoding import decode
-from paceline.torch.state.script_state import STATE, ScriptState
+from paceline.torch.state.script_state import STATE, Rates, ScriptState
 
 _EPOCHS, _REST, _MODEL = "paceline.epochs.v1", "paceline.rest.v1", "paceline.model"
 _REST_LABEL = struct.Struct("<qII")  # The job's clock, and checksums of the pass and the epoch.
@@ -78,7 +78,7 @@ def load_epoch_state(
     found = [
         (it, decode(data))
         for key, it in _keyed(rates.schedulers())
-        if (data := saved(f"scheduler/{key}")) and not _is_of_named_schedule(observer, key)
+        if (data := saved(f"scheduler/{key}"))
     ]
     # Most are kept as a position. A plateau has the rates that all have led to, so it comes last.
     for scheduler, value in sorted(found, key=lambda it: not isinstance(it[1], int)):
@@ -86,7 +86,7 @@ def load_epoch_state(
             rates.go_on_from(scheduler, value)
         else:
             scheduler.load_state_dict(value[0])
-            _set_options(scheduler.optimizer.param_groups, value[1])
+            _set_options(rates, scheduler.optimizer.param_groups, value[1])
     if data := saved("rates"):
         for group, factor in zip(rates.groups, decode(data), strict=False):
             group["lr"] = group["initial_lr"] * factor if group.get("initial_lr") else group["lr"]
@@ -96,30 +96,7 @@ def load_epoch_state(
         if not state.is_kept_anyway(value):
             state.load({STATE + key: data})
         elif hasattr(value, "param_groups"):
-            _set_options(value.param_groups, decode(data))
-
-
-def schedule_position(observer: paceline.Observer, name: str, scheduler: Any) -> int:
-    """Where the schedule of that name has come to, or 0."""
-    found = _schedules(observer, f"{type(scheduler).__name__}.0")
-    return next((position for phase, position, _ in found if phase == _phase_of(name)), 0)
-
-
-def _is_of_named_schedule(observer: paceline.Observer, key: str) -> bool:
-    """The loop takes such a scheduler to its position, from its beginning."""
-    return any(pace and phase != _phase_of("") for phase, _, pace in _schedules(observer, key))
-
-
-def _schedules(observer: paceline.Observer, key: str) -> Iterator[list[int]]:
-    """The phase, the position and the moves in a step, of a scheduler's newer record first."""
-    stored = observer.tables()
-    for table in (f"paceline.schedule.v2.{key}", f"paceline.schedule.{key}"):
-        if table in stored:
-            yield [round(it) for it in observer.read({table: None})[table][:3].tolist()]
-
-
-def _phase_of(schedule: str) -> int:
-    return 1 + zlib.crc32(f"1 {schedule}".encode()) % 2**16
+            _set_options(rates, value.param_groups, decode(data))
 
 
 def _keyed(schedulers: Iterable[Any]) -> Iterator[tuple[str, Any]]:
@@ -130,9 +107,12 @@ def _keyed(schedulers: Iterable[Any]) -> Iterator[tuple[str, Any]]:
         counts[kind] += 1
 
 
-def _set_options(groups: list[dict[str, Any]], saved: list[dict[str, Any]]) -> None:
-    for group, options in zip(groups, saved, strict=False):
-        group.update({key: it for key, it in options.items() if key in group})
+def _set_options(rates: Rates, groups: list[dict[str, Any]], saved: list[dict[str, Any]]) -> None:
+    known = {
+        id(group): {key: it for key, it in options.items() if key in (*group, "paceline_base_rate")}
+        for group, options in zip(groups, saved, strict=False)
+    }
+    rates.restore({"rates": [known.get(id(group), {}) for group in rates.groups]})
 
 
 def _proof_of(observer: paceline.Observer, rest: dict[str, bytes]) -> bytes | None:
