@@ -17,6 +17,7 @@ import paceline
 from programs.audit import Audit, last_push_time
 from programs.breaking import BreakingScript, WasRefused
 from programs.faults import Points
+from programs.model import OPERATORS_RATE
 from programs.processes import FORK, die_with_parent
 from programs.script import Script
 from programs.stalls import Stalls
@@ -84,6 +85,8 @@ class Fleet:
 
     def _run_day(self, epochs):
         program, self._epochs = self._program, epochs
+        if program.operator and epochs[0]:
+            paceline.set_lr(OPERATORS_RATE, self._job)
         late = None
         if program.fault == "late" and not self.has_struck:
             late = self._late_rank()

@@ -21,6 +21,7 @@ SKIPPED_ITEM, OVERFLOWING_ITEM = 13, 40
 _source = torch.Generator().manual_seed(0)
 IDS = torch.randint(VOCABULARY, (ITEMS, 4), generator=_source)
 CLICKS = torch.rand(ITEMS, generator=_source)
+OPERATORS_RATE = 0.004
 
 
 class Model(nn.Module):

@@ -51,6 +51,8 @@ class Program:
 
     schedule: str = one_of(None, "warm_cosine", "warm_cosine", "cycle", "by_epoch", "plateau")
     named_schedule: bool = flag(3)
+    operator: bool = flag()  # `paceline lr` comes between the two days.
+    scores: bool = flag(3)  # A loop that skips all its batches follows each epoch's.
     in_epochs: bool = flag()
     one_validates: bool = flag(3)  # Rank 0 does so for all, and tells them through `state`.
     stop: str = sometimes("break", "stop_job", one_in=4)
@@ -172,4 +174,8 @@ def consistent(it):
         it = replace(it, place=None)
     if not it.schedule_is_by_step or it.may_repeat:
         it = replace(it, named_schedule=False)
+    if not it.two_days or it.may_drift or it.mode != "lockstep":
+        it = replace(it, operator=False)
+    if not it.is_undisturbed:
+        it = replace(it, scores=False)
     return replace(it, victim=it.victim % it.workers)

@@ -13,11 +13,13 @@ class Rates:
 
     def __init__(self, program):
         self._program = program
+        self.has_operator_spoken = False
         self.begin()
 
     def begin(self):
         model = shared.make_model(self._program, 0, is_plain=True)
         self._optimizer = shared.make_optimizer(self._program, model)
+        self._named = [group["lr"] for group in self._optimizer.param_groups]
         self.scheduler = shared.make_scheduler(self._program, self._optimizer)
         self._position = 0
 
@@ -31,6 +33,8 @@ class Rates:
     def copy_to(self, optimizer):
         for group, own in zip(optimizer.param_groups, self._optimizer.param_groups, strict=True):
             group.update({key: own[key] for key in ("lr", "betas") if key in own})
+        for group, named in zip(optimizer.param_groups, self._named, strict=True):
+            group["lr"] *= shared.OPERATORS_RATE / named if self.has_operator_spoken else 1
 
 
 class Replay:
@@ -51,6 +55,7 @@ class Replay:
     def run_day(self, epochs, rounds):
         program, state = self.program, shared.first_state()
         self.rates.begin()
+        self.rates.has_operator_spoken = program.operator and epochs[0] > 0
         for epoch in epochs:
             if program.stop and state["bad"]:
                 break

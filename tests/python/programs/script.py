@@ -177,6 +177,12 @@ class Script:
             self.scheduler.step()
         self.point("step")
 
+    def score(self):
+        program = self.program
+        options = {"scheduler": []} if program.named_schedule or program.in_epochs else {}
+        for _ in self.optimizer.steps(range(3), **options) if program.scores else ():
+            self.optimizer.skip()
+
     def clamp(self):
         if self.program.clamp:
             with self.optimizer.editing(repeatable=True):
@@ -184,6 +190,7 @@ class Script:
 
     def finish_epoch(self, epoch, state):
         self.point("trained")
+        self.score()
         self.clamp()
         validates = self.launch.rank == 0 or not self.program.one_validates
         if validates:
