@@ -24,7 +24,9 @@ bool Worker::MeetIfDue() {
   if (!job_.plan.has_barriers) return false;
   if (seat_ && !TryPass()) return false;
   if (meetings_ >= kBarriers.size()) {
-    if (world().now() < next_meeting_) return false;
+    // An epoch has a step, however long a slow link makes the worker wait for one.
+    const bool owes_step = meetings_ % kBarriers.size() == 0 && step_.clock == passed_after_;
+    if (owes_step || world().now() < next_meeting_) return false;
     meetings_ = std::max(meetings_, job_.history.barriers().highest_passed() * kBarriers.size());
   }
   const uint64_t number = meetings_ / kBarriers.size();
@@ -84,6 +86,7 @@ bool Worker::TryPass() {
   world().Trace(name(), "passes barrier {} of {}", seat_->number(), seat_->barrier());
   job_.history.barriers().OnPass(peer(), seat_->barrier());
   membership().EndWaitAt(std::exchange(seat_, std::nullopt)->barrier());
+  passed_after_ = step_.clock;
   if (job_.plan.has_barriers)
     next_meeting_ = world().now() + random().Between(0s, kLongestBetweenBarriers);
   return true;
