@@ -1,6 +1,7 @@
 """A Delta table whose files or log cannot be read for a while, or whose deleted rows come back."""
 
 import datetime
+import json
 import shutil
 
 import pyarrow as pa
@@ -114,3 +115,23 @@ def test_batches_are_the_table_as_deltalake_reads_it(cluster, table):
     assert first.column_names == whole.column_names
     rows = sorted(first.to_pylist() + second.to_pylist(), key=lambda row: row["id"])
     assert rows == whole.to_pylist()
+
+
+def test_a_cursor_that_0_8_0_recorded_keeps_its_debts():
+    recorded = {
+        "table": "73650966-38d1-4677-94bb-e6dab4f17ada",
+        "version": 2,
+        "base": 1,
+        "taken": None,
+        "files": "7e11f2d0b6c3996d64c63fba6721cd56",
+        "spans": [[1799486521696, 1799486521696, "7e11f2d0b6c3996d64c63fba6721cd56"]],
+        "deletes": {
+            "owed": {'["1"]': 2},
+            "earlier": {"rows": 0, "lows": [], "highs": []},
+            "seen": {"rows": 2, "lows": [["00011"]], "highs": [["00012"]]},
+        },
+    }
+    cursor = delta.Cursor.parse(json.dumps(recorded))
+    assert [cursor.deletes.owed_to(f'["{day}"]', {}) for day in (1, 2)] == [2, 0]
+    assert not cursor.uncounted
+    assert not cursor.deletes.thinned.may_be_in('["2"]', {})
