@@ -55,7 +55,8 @@ install_python_tools() {
 install_oldest_python_tools() {
   local oldest tools
   runs_on bookworm || return 0
-  mapfile -t oldest < <(grep -oE '"(numpy|pyarrow|torch)>=[0-9.]+"' pyproject.toml | tr -d '"' | tr '>' '=')
+  mapfile -t oldest < <(grep -oE '"(numpy|pyarrow|torch)>=[0-9.]+"' pyproject.toml | tr -d '"' | tr '>' '=' |
+    sort -V | awk -F= '!seen[$1]++') # Extras differ in their floors.
   mapfile -t tools < <(grep -E '^(pytest|safetensors)' .ci/requirements.txt)
   python3 -m venv build-oldest
   build-oldest/bin/pip install -q --no-compile "${oldest[@]}" "${tools[@]}"

@@ -26,7 +26,8 @@ class Meetings : public LedgerTest {
   Seat& Wait(const std::string& name, uint64_t number, const std::string& barrier = "b") {
     auto& seats = *Change(name).mutable_seats();
     const auto taken = std::ranges::find(seats, barrier, &Seat::barrier);
-    Seat& seat = (taken == seats.end() ? *seats.Add() : *taken) = Seat();
+    Seat& seat = taken == seats.end() ? *seats.Add() : *taken;
+    seat.Clear();
     seat.set_barrier(barrier);
     seat.set_number(number);
     seat.set_turn(++turns_);
