@@ -37,7 +37,6 @@ MIN_COUNT = 3
 TIMEOUT = 1.0
 SMALL_TOKEN = 5  # Sums of these stay exact in bf16.
 CLIP_NORM = 8000  # About that of a clock's gradient.
-UNREACHED_NORM = 1e12
 
 
 def cells(steps):
