@@ -42,7 +42,9 @@ a second count, from its last step, and the two disagreed after `clear_stop()`.
 
 `tests/ledger/meetings_test.cc` compares the ledger with a model of the rule. From seed 1,000,000,000 on, the simulator's workers meet at two barriers under all of its faults, and an oracle judges
 each passing by what the workers' own code has done. At first a timer sent them to the next barrier. On a starved link it ran out before a worker got a step,
-so 3 of 7,500 seeds saved too few steps, though barriers kept opening. Each epoch now has a step.
+so 3 of 7,500 seeds saved too few steps, though barriers kept opening. Each epoch now saves a step. To begin one was not enough, since a barrier inside a step may drop it.
+A simulated worker that skipped epochs also moved only one of its two seats, which made a true standoff. It now moves both. The oracle then found a fault in the coordinator, which
+gave up a worker that had rejoined since its verdict. A verdict no longer counts against a member.
 
 Each move of a seat takes a round, so no barrier opens while the job cannot commit. A killed worker that lockstep has declared dead holds a barrier for `idle_timeout`, where it was
 `silent_timeout`, since a kill looks like a reset connection.

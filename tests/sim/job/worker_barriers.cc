@@ -24,10 +24,15 @@ bool Worker::MeetIfDue() {
   if (!job_.plan.has_barriers) return false;
   if (seat_ && !TryPass()) return false;
   if (meetings_ >= kBarriers.size()) {
-    // An epoch has a step, however long a slow link makes the worker wait for one.
-    const bool owes_step = meetings_ % kBarriers.size() == 0 && step_.clock == passed_after_;
+    // An epoch saves a step. On a slow link, a barrier would otherwise fall inside each one.
+    const bool owes_step = meetings_ % kBarriers.size() == 0 && progress() == passed_after_;
     if (owes_step || world().now() < next_meeting_) return false;
-    meetings_ = std::max(meetings_, job_.history.barriers().highest_passed() * kBarriers.size());
+    const uint64_t passed = job_.history.barriers().highest_passed();
+    if (meetings_ < passed * kBarriers.size()) {
+      meetings_ = passed * kBarriers.size();
+      // One that comes back may still wait at a barrier that this one skips.
+      Announce(SeatAt(passed - 1, /*waits=*/false, kBarriers.back()));
+    }
   }
   const uint64_t number = meetings_ / kBarriers.size();
   const bool only_asks = number > 0 && random().OneIn(4);
@@ -73,11 +78,15 @@ void Worker::LeaveBarriers() {
   }
 }
 
-void Worker::ComeTo(const pb::Seat& seat) {
-  membership().StopWaiting();
+void Worker::Announce(const pb::Seat& seat) {
   job_.history.barriers().OnReach(peer(), seat.barrier(), seat.number(),
                                   tickets_.empty() ? nullptr : tickets_.back());
-  membership().Reach(seat_.emplace(seat));
+  membership().Reach(seat);
+}
+
+void Worker::ComeTo(const pb::Seat& seat) {
+  membership().StopWaiting();
+  Announce(seat_.emplace(seat));
   phase_ = Phase::kAtBarrier;
 }
 
@@ -86,7 +95,7 @@ bool Worker::TryPass() {
   world().Trace(name(), "passes barrier {} of {}", seat_->number(), seat_->barrier());
   job_.history.barriers().OnPass(peer(), seat_->barrier());
   membership().EndWaitAt(std::exchange(seat_, std::nullopt)->barrier());
-  passed_after_ = step_.clock;
+  passed_after_ = progress();
   if (job_.plan.has_barriers)
     next_meeting_ = world().now() + random().Between(0s, kLongestBetweenBarriers);
   return true;

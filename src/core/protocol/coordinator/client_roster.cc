@@ -276,7 +276,8 @@ std::optional<pb::Arrival> ClientRoster::ArrivalOf(const Client& client) const {
   const pb::Attendance& recorded = record->attendance();
   const bool has_moved = asked.sequence() > recorded.sequence();
   pb::Attendance::Presence presence = client.presence.value_or(recorded.presence());
-  if (has_moved && !client.presence) presence = pb::Attendance::PRESENT;
+  // It may have rejoined since the verdict.
+  if ((has_moved && !client.presence) || !HasGone(*record)) presence = pb::Attendance::PRESENT;
   if (!has_moved && presence == recorded.presence()) return std::nullopt;
   pb::Arrival arrival;
   arrival.set_worker(record->name());
