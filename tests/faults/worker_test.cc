@@ -61,12 +61,19 @@ TEST_F(OneStep, WhoseAcknowledgementWasLostIsAppliedOnce) {
   const std::string coordinator = cluster().ActiveCoordinator();
   const std::string cut =
       Cut(injector().SideOfNode(coordinator), TheWorker(), CutDirection::kForward);
+  std::vector<std::string> standby_cuts;  // They would soon pass the acknowledgement on.
+  for (const NodeSpec& node : cluster().job().coordinators) {
+    if (node.name == coordinator) continue;
+    standby_cuts.push_back(
+        Cut(injector().SideOfNode(node.name), TheWorker(), CutDirection::kForward));
+  }
 
   injector().Repair(hang);
   ASSERT_TRUE(Eventually([&] { return StatusOfWorker(0).next_clock() > clock_; }));
   EXPECT_EQ(fleet().lines()[0].acknowledged, acknowledged);
   // The acknowledgement dies with its sender, so the worker offers the step to the next one.
   injector().Inject({FaultKind::kKill, Victim::kCoordinator}, coordinator);
+  for (const std::string& standby_cut : standby_cuts) Heal(standby_cut);
   AwaitSteps();
   Heal(cut);
   EXPECT_EQ(OutcomeOfHeldStep(), history::Outcome::kSaved);
