@@ -17,6 +17,7 @@ void Ledger::Dismiss(pb::WorkerRecord& worker) {
   worker.set_state(pb::WorkerRecord::DEAD);
   worker.set_gone_version(version());
   worker.set_rolled_back(true);
+  if (!worker.unnamed_data_passes().empty()) worker.set_dismissed_unix_millis(unix_millis_);
 }
 
 void Ledger::DismissOthers(Peer session) {

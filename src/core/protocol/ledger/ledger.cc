@@ -302,7 +302,7 @@ void Ledger::ApplyJoins(const pb::Manifest& manifest) {
     if (worker.session() != join.session()) ForgetScaler(state_, worker);
     if (!is_new && worker.session() != join.session()) NoteEnded(state_, worker);
     if (worker.session() != join.session()) worker.clear_attendance();
-    if (worker.session() != join.session()) worker.clear_unnamed_data_pass();
+    if (worker.session() != join.session()) worker.clear_unnamed_data_passes();
     worker.clear_rolled_back();
     worker.clear_pass_sequence();
     worker.clear_refused();

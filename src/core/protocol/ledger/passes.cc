@@ -42,13 +42,33 @@ std::string MismatchOf(const pb::PassRecord& pass, const pb::Command::JoinPass& 
 // Nobody can tell its restart from new data under an old name. A worker belongs to the pass's run
 // if it was connected while that was in use, or if one that belongs to it still is.
 bool IsOfAnotherRun(const pb::Command::JoinPass& join, const pb::PassRecord& pass,
-                    const pb::LedgerState& state) {
+                    const pb::LedgerState& state, int64_t unix_millis) {
   if (pass.saved() == 0 || pass.last_member() == 0) return false;
   return join.first_member() > pass.last_member() &&
          std::ranges::none_of(state.workers(), [&](const pb::WorkerRecord& worker) {
-           return !HasGone(worker) &&
-                  (worker.pass() == pass.name() || worker.unnamed_data_pass() == pass.name());
+           // A rollback ends every membership, and a worker rejoins only with its next step.
+           const double away =
+               static_cast<double>(unix_millis - worker.dismissed_unix_millis()) / 1000;
+           const bool may_return = worker.state() == pb::WorkerRecord::DEAD &&
+                                   worker.rolled_back() && away < state.settings().idle_timeout();
+           return (!HasGone(worker) || may_return) &&
+                  (worker.pass() == pass.name() ||
+                   std::ranges::count(worker.unnamed_data_passes(), pass.name()) > 0);
          });
+}
+
+// A worker may leave a pass for another, as to validate, and come back.
+void NoteUnnamedData(const std::string& name, const Ledger& ledger, pb::WorkerRecord& worker) {
+  constexpr int kMostOpenPasses = 8;
+  auto& names = *worker.mutable_unnamed_data_passes();
+  const auto is_over = [&](const std::string& other) {
+    const pb::PassRecord* pass = ledger.FindPass(other);
+    return other == name || pass == nullptr || IsFinished(*pass);
+  };
+  for (int i = names.size() - 1; i >= 0; --i) {
+    if (is_over(names[i]) || names.size() - i >= kMostOpenPasses) names.DeleteSubrange(i, 1);
+  }
+  worker.add_unnamed_data_passes(name);
 }
 
 bool MayBringParts(const pb::Command::JoinPass& join, const pb::PassRecord* pass, uint32_t rules) {
@@ -134,7 +154,7 @@ std::optional<pb::Outcome> Ledger::TurnAway(const pb::Command::JoinPass& join) c
     outcome.set_pass_examples(pass->examples());
     outcome.set_pass_verified(Grows(*pass) ||
                               (!join.fingerprint().empty() && !pass->fingerprint().empty()));
-  } else if (pass != nullptr && IsOfAnotherRun(join, *pass, state_)) {
+  } else if (pass != nullptr && IsOfAnotherRun(join, *pass, state_, unix_millis_)) {
     outcome.set_error(fmt::format(
         "pass '{}' was left at {} of its {} items before this worker connected, and no fingerprint "
         "says whether this is the same data. Give new data a new name. To go on with the same "
@@ -179,7 +199,7 @@ void Ledger::JoinPass(const pb::Command::JoinPass& join, pb::Outcome& outcome) {
   if (!join.extend() || worker.pass() != join.name()) LeavePass(worker);
   worker.set_pass(join.name());
   if (join.first_member() != 0) {
-    worker.set_unnamed_data_pass(join.name());
+    NoteUnnamedData(join.name(), *this, worker);
     pass->set_last_member(state_.last_member());
   }
   if (!UnderFirstRules()) worker.set_pass_sequence(outcome.sequence());
