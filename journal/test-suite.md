@@ -80,3 +80,23 @@ All but `mutants` and `tidy` had ended after 19 minutes. A surviving mutant then
 to each test's own etcd members and replicas. The idle queue then gets almost nothing: `sanitizers` spent five minutes on a cached build. The kernel also gives
 each server, which has a session of its own, the share that all the tests' processes have together. `programs` is new and the longest, so it has since gone
 from 8 programs at a time to 12. The next gain is in cheaper clusters: `programs` shares one etcd member among its jobs, for a fifth of the CPU.
+
+## A verdict that can be trusted
+
+Two runs on a machine of half this one's speed failed, and one here hung. The aim of 15 minutes was dropped.
+
+| what failed | cause | change |
+|---|---|---|
+| `test_file_histories.py` hung | [A loop that spins](bugs/set_aside_file_makes_the_loop_spin.md). pytest's timeout then waited for the test's threads | The bug is fixed. A test that outlasts its timeout prints all stacks and is ended, and so is a bug script |
+| The same test raised `IndexError` | A Parquet file changed as it was opened | It is opened again |
+| `returning_disk_takes_over_running_job` found no leader | [`status` took a slow handshake for none](bugs/busy_hosts_look_leaderless.md) | Fixed |
+| `checkpoint_fails_on_one_cut_link`, `good_disk_beyond_etcd_not_awaited`, `three_crashes_disown_good_etcd_log`, `go_on_ignores_spares`, `drained_dead_spare_is_awaited` | Probably the same: each asks nodes over TLS. Little of their output was kept | With that fix, all passed at a load average of 170 |
+| `damaged_snapshot_fills_disk` | It asked for a rebuilt replica at once | It waits for that |
+| `slow_disk_backlog_stalls_job` | It needed 1,300 commits in 25 s | It runs until the backlog is as long |
+| `hung_worker_blocks_epoch_barrier`, `large_buffer_stalls_follower` | Both have deadlines. The first one's output shows two members of etcd silent, and seconds for each declaration. We infer that syncs waited for other tests' writes | Each script has its folder in memory, and a session of its own for the scheduler |
+| A mutant of the previewer survived | Its story had another timing in [unreleased work](unreleased-after-0.8.0.md) | None |
+| `ExpiringCapacity.ASmallTable...`, once | A shard refused a step one batch early. By our reading, the step before was not yet applied, and so only estimated | The test reads before it pushes |
+| `OneStep.WhoseAcknowledgementWasLost...`, once | While etcd stalled, the acknowledgement reached the worker by a standby, before the test had looked | The standbys are cut off too |
+
+The stages that run clusters now take turns. Side by side they ran 40 clusters on 32 cores. The one fault of the product that such a load has shown is still open:
+a healthy worker that gets no core for half a second is declared dead.
