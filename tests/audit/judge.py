@@ -387,36 +387,30 @@ def optimizers_keep_their_state(history):
 
 @rule
 def rows_expire_on_time(history):
-    """On every shard at once. A step's round held only steps pushed before it was acknowledged."""
-    # Python's loop over a pass pushes empty steps of its own, which no record shows.
-    starts = history.events["start"]
-    reach = {
-        before.id: after.clock - 1
-        for number in {it["lane"] for it in starts if it["in_python"] and it["style"] == "pass"}
-        for before, after in pairwise(history.lanes[number].steps)
-    }
+    """On every shard at once. A row's age is how many clocks got their first step after its round.
+
+    That may be a lower clock than its own, if its worker has skipped it and overtaken the others.
+    """
     for state in states(history):
         held, kept = history.steps_in(state), dict(state["fleeting"])
-        pushes = [step.pushed_at for step in held]
-        reached = [-1, *accumulate((reach.get(step.id, step.clock) for step in held), max)]
-        highest = max((step.clock for step in held), default=-1)
-        trained_by = {tally["clock"]: inf for tally in history.tallies_in(state)}
-        idle = trained_by.keys() - {step.clock for step in held}
+        by_clock = defaultdict(list)
         for step in held:
-            if step.clock in trained_by:
-                trained_by[step.clock] = min(trained_by[step.clock], history.known_saved(step))
+            by_clock[step.clock].append(step)
+        pushed = sorted(min(step.pushed_at for step in steps) for steps in by_clock.values())
+        saved = sorted((min(map(history.known_saved, by_clock[it])), it) for it in by_clock)
+        weightless = {tally["clock"] for tally in history.tallies_in(state)} - by_clock.keys()
+        own = defaultdict(set)  # A name's steps are saved in order.
         for step in held:
-            stamp = reached[bisect_left(pushes, history.known_saved(step) + history.skew)]
-            # The clock of a weightless step ages rows only once another step trains it.
-            spared = sum(stamp < clock < highest for clock in idle)
-            late = sum(
-                clock < step.clock and clock not in idle and at + history.skew > step.pushed_at
-                for clock, at in trained_by.items()
-            )
-            allowed = [[1]] if highest - stamp - spared <= marks.EXPIRE_AFTER else []
-            allowed += [None] if reached[-1] - step.clock + late > marks.EXPIRE_AFTER else []
+            own[step.lane].add(step.clock)
+            least = len(pushed) - bisect_left(pushed, history.known_saved(step) + history.skew)
+            unsaved = saved[bisect_left(saved, (step.pushed_at - history.skew,)) :]
+            later = (clock for _, clock in unsaved if clock not in own[step.lane])
+            most = len(list(islice(later, marks.EXPIRE_AFTER + 1)))
+            most += sum(clock > step.clock for clock in weightless)
+            allowed = [[1]] if least <= marks.EXPIRE_AFTER else []
+            allowed += [None] if most > marks.EXPIRE_AFTER else []
             if kept.get(step.id) not in allowed:
-                yield f"{name(state)}, at clock {highest}: {step} left {kept.get(step.id)}"
+                yield f"{name(state)}, at clock {max(by_clock)}: {step} left {kept.get(step.id)}"
 
 
 @rule
