@@ -113,7 +113,7 @@ def test_every_entry_is_in_the_job_its_checkpoints_exports_and_followers(worker,
         assert_close(attached.state_dict(), plain.state_dict(), equal_nan=True)
 
 
-@pytest.mark.parametrize("first_step", [0, 8])
+@pytest.mark.parametrize("first_step", [0, 8, 9])
 @pytest.mark.parametrize("before", [True, False])
 def test_a_parameter_that_something_else_moves_is_refused(worker, before, first_step):
     model = pt.convert(tower().append(nn.Linear(1, 1)))

@@ -436,8 +436,10 @@ def test_an_edit_of_buffers_reaches_every_rank_before_its_next_step(job):
 
 
 @pytest.mark.parametrize("place", ["top", "before step()"])
-@pytest.mark.parametrize("mode", ["lockstep", "async"])
-def test_a_repeatable_edit_in_a_loop_is_written_and_loses_no_step(job, mode, place):
+@pytest.mark.parametrize(
+    ("mode", "clamps_last"), [("lockstep", False), ("lockstep", True), ("async", True)]
+)
+def test_a_repeatable_edit_in_a_loop_is_written_and_loses_no_step(job, mode, place, clamps_last):
     paceline.set_mode(mode, job)
 
     def script(model, optimizer, rank):
@@ -452,12 +454,13 @@ def test_a_repeatable_edit_in_a_loop_is_written_and_loses_no_step(job, mode, pla
             clamp("before step()")
             assert mode != "lockstep" or model([0]).item() + model.steps.item() >= -1.5
             optimizer.step()
-        clamp(place)
+        if clamps_last:
+            clamp(place)
 
     on_ranks(job, script)
     first, *others = in_job(job)[:3]
     assert others == [6, 6]
-    assert first == 1.5
+    assert first == (1.5 if clamps_last else 3.5)
 
 
 def test_a_repeatable_edit_keeps_what_others_do_during_its_block(job):

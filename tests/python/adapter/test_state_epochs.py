@@ -503,6 +503,17 @@ def test_the_wait_for_a_rank_that_never_returns_names_it(job, monkeypatch):
             next(epochs)
 
 
+def test_the_timeout_ends_the_wait_for_a_rank_that_never_returns(job):
+    with launch(job, rank=0) as (model, optimizer):
+        for _ in optimizer.epochs("run", 1, {"best": 1}):
+            train(model, optimizer, items("all"), crash_at=1)
+    with launch(job, rank=1) as (model, optimizer):
+        next(epochs := optimizer.epochs("run", 1, {"best": 1}, timeout=20))
+        train(model, optimizer, items("all"))
+        with pytest.raises(paceline.Unavailable, match="rank 0"):
+            next(epochs)
+
+
 def test_a_pass_with_nothing_to_decide_goes_on_without_rank_0(job):
     for rank, crash_at in (0, 1), (1, None):
         with launch(job, rank=rank) as (model, optimizer):
