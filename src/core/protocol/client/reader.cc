@@ -297,7 +297,6 @@ void Reader::FollowRollback() {
 }
 
 void Reader::Tick() {
-  FollowRollback();
   const Time now = host_.Now();
   choice_.Tick();
   for (auto& [id, read] : reads_) {

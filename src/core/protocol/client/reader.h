@@ -39,6 +39,8 @@ class Reader {
   // True if it completed a read.
   bool OnReply(Peer from, Message message);
   void OnPlacement();
+  // Call with each newer ledger.
+  void FollowRollback();
   void OnDisconnect(Peer peer);
   void Tick();
 
@@ -77,7 +79,6 @@ class Reader {
 
   bool IsLarge(const Ask& ask) const { return ask.bytes > job_.turn_free_bytes; }
   void FillWindow();
-  void FollowRollback();
   Time HedgeTime(const Read& read, uint32_t shard) const;
   void Watch(Ask& ask, Peer replica);
   void Send(Read& read, uint32_t shard, size_t slot);
