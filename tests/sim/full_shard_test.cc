@@ -17,6 +17,8 @@ TEST_F(FullShard, RefusedStepsTakeOnlyTheOldestRowsOfTheTableThatFillsIt) {
   plan_.habits.sparse_percent = 80;
   Start(2);
   RunFor(10s);
+  Await("a row that can expire",
+        [&] { return job_->Primary(0).Report().totals().rows() > kCells; });
   job_->SetCapacity(job_->Primary(0).Report().totals().table_bytes() - 1);
   for (int times = 0; times < 20; ++times) {
     const uint64_t before = agings();

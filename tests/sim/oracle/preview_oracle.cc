@@ -24,9 +24,11 @@ bool IsSumOfSome(std::span<const Amounts> steps, Amounts wanted, Amounts total) 
   }
   if (steps.empty()) return true;
   std::ranges::transform(total, steps[0], total.begin(), std::minus{});
-  if (IsSumOfSome(steps.subspan(1), wanted, total)) return true;
-  std::ranges::transform(wanted, steps[0], wanted.begin(), std::minus{});
-  return IsSumOfSome(steps.subspan(1), std::move(wanted), std::move(total));
+  // A preview holds most of the steps, and a search that first leaves them out can take minutes.
+  Amounts rest(wanted.size());
+  std::ranges::transform(wanted, steps[0], rest.begin(), std::minus{});
+  return IsSumOfSome(steps.subspan(1), std::move(rest), total) ||
+         IsSumOfSome(steps.subspan(1), std::move(wanted), total);
 }
 
 // Gradients are positive, so each can only lower a weight, and by no more than this.
