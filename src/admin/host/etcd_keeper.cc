@@ -85,8 +85,8 @@ void EtcdKeeper::Tend(const Job& job) {
     absl::Cleanup note_failure = [this] { cannot_read_ = true; };
     warden_.Offer(RandomId(), folder_.Read());
     std::move(note_failure).Cancel();
-    cannot_read_ = false;
   }
+  cannot_read_ = false;
   Publish();
   // Tried again and again, since a new pod's name takes a while to resolve.
   if (!server_) {
@@ -215,9 +215,10 @@ void EtcdKeeper::Publish() {
   published_at_ = Time::clock::now();
 }
 
+// With a dead disk it can offer no record, so to the others it is as lost as a silent host.
 std::optional<EtcdStanding> EtcdKeeper::Published() {
   const std::scoped_lock lock(mutex_);
-  if (Time::clock::now() - published_at_ > kLongestTurn) return std::nullopt;
+  if (cannot_read_ || Time::clock::now() - published_at_ > kLongestTurn) return std::nullopt;
   return published_;
 }
 
