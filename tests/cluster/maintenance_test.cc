@@ -181,6 +181,33 @@ TEST_F(Maintenance, AMoveToASpareThatDiesIsCalledOff) {
   ExpectCount(load.Finish());
 }
 
+TEST_F(Maintenance, DrainMovesBothOfAShardsReplicasInAZoneOrNeither) {
+  const auto edit = [](Job& job) {
+    const std::array zones = {"a", "a", "b", "b", "c", "c", "c", "d"};
+    for (size_t i = 0; i < zones.size(); ++i) job.servers.at(i).zone = zones[i];
+  };
+  StartWithSpares(Patient({.shards = 1, .replicas = 5, .spares = 3, .edit = edit}));
+  const auto await_spares = [&](int count) {
+    ASSERT_TRUE(Eventually([&] {
+      return std::ranges::count(cluster().Status().spares(), true,
+                                &pb::Status::Replica::reachable) == count;
+    }));
+  };
+  cluster().Kill("spare2");
+  await_spares(2);
+  ExpectRefusal({"drain", "a"}, "majority of shard 0 in one zone");
+  cluster().Kill("spare1");
+  await_spares(1);
+  ExpectRefusal({"drain", "a"}, "no running spare");
+  EXPECT_THAT(Succeed({"events"}), Not(HasSubstr("to replace")));
+
+  cluster().Start("spare2");
+  await_spares(2);
+  Load load(job());
+  EXPECT_EQ(Json({"drain", "a"})["vacated"].size(), 2);
+  ExpectCount(load.Finish());
+}
+
 TEST_F(Maintenance, DrainMovesAllOfAZoneOrNone) {
   StartWithSpares(Zoned(2, {"a", "b", "d", "d"}));
   Load load(job());

@@ -90,6 +90,36 @@ TEST_F(OldDisks, ALaterDiskWinsWhileTheJobHasSavedNothingWithoutIt) {
   ExpectCount(2);
 }
 
+class OldDisksAndASpare : public OldDisks {
+ protected:
+  // Likewise, but the spare has taken a slot between the two.
+  void SetUp() override {
+    StartCluster({.shards = 1, .spares = 1});
+    PushOne();
+    Stop();
+    fs::copy(data(), scratch() / "old", fs::copy_options::recursive);
+    cluster().Up();
+    ASSERT_TRUE(Eventually([&] { return AllNodesOk(); }));
+    Succeed({"move", kReplica});
+    PushOne();
+    Stop();
+  }
+};
+
+TEST_F(OldDisksAndASpare, ALaterDiskWinsThoughItsServerHasNoSlot) {
+  GoOnFromOldDisks();
+  // The job's generations pass the later disk's, so that nothing but its history sets it apart.
+  for (int restart = 0; restart < 3; ++restart) {
+    Stop();
+    cluster().Up();
+  }
+  cluster().Kill("spare0");
+  PutBack("later", "spare0");
+  cluster().Start("spare0");
+  AwaitSettingAside("shard0-b");
+  ExpectCount(2);
+}
+
 TEST_F(OldDisks, ALaterDiskIsSetAsideOnceTheRunningJobHasSavedSteps) {
   GoOnFromOldDisks();
   PushOne();

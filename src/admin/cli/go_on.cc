@@ -22,16 +22,47 @@ struct GoOnOptions : ActionOptions {
   uint64_t history = 0;
 };
 
-std::set<std::string> SilentNodes(const Report& report, const std::vector<std::string>& places) {
+using Names = std::set<std::string>;
+
+// An etcd member that waits for the others does not run, so its host answers for it.
+Names LostNodes(const Job& job, const Report& report) {
+  Names lost;
+  for (const NodeReport& node : report.nodes) {
+    if (node.state != NodeState::kOk && node.state != NodeState::kCatchingUp)
+      lost.insert(node.name);
+  }
+  for (const auto* servers : {&report.status.replicas(), &report.status.spares()}) {
+    for (const pb::Status::Replica& server : *servers) {
+      if (server.disk_hangs()) lost.insert(server.node().name());
+    }
+  }
+  if (!job.etcd_on_hosts) return lost;
+  const auto survey = SurveyStandings(job);
+  for (size_t i = 0; i < survey.size(); ++i) {
+    if (survey[i]) lost.erase(job.etcd_members[i].name);
+  }
+  return lost;
+}
+
+std::string NotAwaited(const std::string& name) {
+  return name + " answers, so the job is not waiting for it";
+}
+
+// A machine with a dead disk runs its other nodes well. The job still hears those.
+Names NodesToGiveUp(const Job& job, const Report& report, const std::vector<std::string>& places) {
   if (!report.ShowsEtcd())
     throw InvalidArgument("this folder does not show etcd. Use the job's own folder or a host's");
-  std::set<std::string> names = SelectNodes(report, places);
+  const Names lost = LostNodes(job, report);
+  const auto is_lost = [&](const std::string& name) { return lost.contains(name); };
+  for (const std::string& place : places) {
+    if (std::ranges::none_of(SelectNodes(report, {place}), is_lost))
+      throw InvalidArgument(NotAwaited(place));
+  }
+  Names names = SelectNodes(report, places);
   int etcd_lead = 0;
   for (const NodeReport& node : report.nodes) {
-    const bool left_out = names.contains(node.name);
-    if (left_out && (node.state == NodeState::kOk || node.state == NodeState::kCatchingUp))
-      throw InvalidArgument(fmt::format("{} answers, so the job is not waiting for it", node.name));
-    if (node.kind == NodeKind::kEtcd) etcd_lead += left_out ? -1 : 1;
+    if (node.kind == NodeKind::kEtcd)
+      etcd_lead += names.contains(node.name) && is_lost(node.name) ? -1 : 1;
   }
   if (etcd_lead <= 0) {
     throw InvalidArgument(
@@ -40,7 +71,7 @@ std::set<std::string> SilentNodes(const Report& report, const std::vector<std::s
   return names;
 }
 
-void RestartEtcdIfItWaits(const Job& job, const std::set<std::string>& without) {
+void RestartEtcdIfItWaits(const Job& job, const Names& without) {
   if (!job.etcd_on_hosts) return;
   const auto survey = SurveyStandings(job);
   bool waits = false;
@@ -49,10 +80,16 @@ void RestartEtcdIfItWaits(const Job& job, const std::set<std::string>& without) 
     waits = waits || !standing;
   }
   if (!waits) return;
+  std::string misnamed;
+  for (size_t i = 0; i < survey.size(); ++i) {
+    const std::string& name = job.etcd_members[i].name;
+    if (survey[i] && without.contains(name)) misnamed = ". " + NotAwaited(name);
+  }
   for (size_t i = 0; i < survey.size(); ++i) {
     const NodeSpec& member = job.etcd_members[i];
-    if (!survey[i] && !without.contains(member.name))
-      throw Unavailable(fmt::format("{} does not answer either, at {}", member.name, member.http));
+    if (survey[i] || without.contains(member.name)) continue;
+    throw Unavailable(fmt::format("{} does not answer{}, at {}{}", member.name,
+                                  misnamed.empty() ? " either" : "", member.http, misnamed));
   }
   for (size_t i = 0; i < survey.size(); ++i) {
     const NodeSpec& member = job.etcd_members[i];
@@ -92,8 +129,8 @@ pb::Status AskUntil(Reporter& reporter, const pb::GoOn& consent, Time deadline,
 
 // First learns what the job would go on from, and tells `announce`. Returns the version once the
 // job commits, which is never a lower one.
-Version GiveConsent(Reporter& reporter, const std::set<std::string>& without, pb::GoOn consent,
-                    double timeout, const std::function<void(const pb::Prospect&)>& announce) {
+Version GiveConsent(Reporter& reporter, const Names& without, pb::GoOn consent, double timeout,
+                    const std::function<void(const pb::Prospect&)>& announce) {
   const Time deadline = Time::clock::now() + FromSeconds(timeout);
   if (!without.empty()) RestartEtcdIfItWaits(reporter.job(), without);
   consent.mutable_without()->Add(without.begin(), without.end());
@@ -111,7 +148,10 @@ Version GiveConsent(Reporter& reporter, const std::set<std::string>& without, pb
   consent.set_trial(false);
   consent.set_version(prospect.version());
   if (!without.empty() || consent.from_less()) consent.set_generation(trial.generation() + kLeap);
-  return AskUntil(reporter, consent, deadline, CanCommit).version();
+  const auto is_recorded = [](const pb::Status& status) {
+    return CanCommit(status) && status.prospect().waiting_for().empty();
+  };
+  return AskUntil(reporter, consent, deadline, is_recorded).version();
 }
 
 int Found(const GoOnOptions& options) {
@@ -126,8 +166,8 @@ int Found(const GoOnOptions& options) {
   if (version == 0) {
     pb::GoOn consent;
     consent.set_found(true);
-    version = GiveConsent(reporter, SilentNodes(report, options.without), consent, options.timeout,
-                          [](const pb::Prospect&) {});
+    version = GiveConsent(reporter, NodesToGiveUp(reporter.job(), report, options.without), consent,
+                          options.timeout, [](const pb::Prospect&) {});
   }
   MarkAsFounded(reporter.job());
   if (options.json) {
@@ -163,8 +203,9 @@ int GoOn(const GoOnOptions& options) {
     if (!options.json) fmt::print("{}\n", DescribeRisk(options, named));
     std::fflush(stdout);
   };
-  const Version version = GiveConsent(reporter, SilentNodes(report, options.without), consent,
-                                      options.timeout, announce);
+  const Version version =
+      GiveConsent(reporter, NodesToGiveUp(reporter.job(), report, options.without), consent,
+                  options.timeout, announce);
   if (options.json) {
     PrintJson({{"held_version", named.version()},
                {"may_be_lost", DescribeRisk(options, named)},

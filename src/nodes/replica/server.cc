@@ -6,8 +6,8 @@
 
 #include "core/base/cores.h"
 #include "core/base/host_name.h"
-#include "core/base/wall_clock.h"
 #include "nodes/replica/capacity.h"
+#include "nodes/replica/set_aside.h"
 #include "nodes/replica/spare.h"
 #include "runtime/config/files.h"
 #include "runtime/config/founding.h"
@@ -101,10 +101,12 @@ pb::ReplicaBeat Server::Report() {
   return report;
 }
 
-bool Server::Diverged() {
-  bool diverged = false;
-  host_.TakeTurn([&] { diverged = replica_->diverged(); });
-  return diverged;
+std::optional<Version> Server::DivergedAt() {
+  std::optional<Version> version;
+  host_.TakeTurn([&] {
+    if (replica_->diverged()) version = replica_->HighestVersion();
+  });
+  return version;
 }
 
 bool Server::MustRestart() {
@@ -166,23 +168,6 @@ void Server::OnMessage(Sender from, Message message) {
 
 namespace {
 
-// Into a folder within its own, which may be a mount point.
-void SetAside(const std::filesystem::path& folder, Version version) {
-  constexpr std::string_view kPrefix = "set-aside-";
-  const auto aside = folder / fmt::format("{}{}-{}", kPrefix, version, UnixMillisNow());
-  const std::vector<std::filesystem::path> files(std::filesystem::directory_iterator(folder), {});
-  MakePrivateFolder(aside);
-  for (const std::filesystem::path& file : files) {
-    const std::string name = file.filename();
-    const bool stays = name.starts_with(kPrefix) || name == "lost+found" || name == kSpareShardFile;
-    if (!stays) Rename(file, aside / name);
-  }
-  spdlog::error(
-      "the job has gone on without steps that this replica held, up to version {}. Its "
-      "files are kept in {}",
-      version, aside.string());
-}
-
 struct Restart {
   std::optional<Version> diverged_at;
 };
@@ -213,13 +198,10 @@ std::optional<Restart> Serve(const Job& job, ServerSpec& spec, const sigset_t& s
     measured.set_disk(std::ranges::max(disk_sizes));
     server.SetCapacity(measured);
     LimitBuffers(job, spec);
-    Restart restart;
-    if (server.Diverged()) {
-      restart.diverged_at = server.Report().applied_version();
-    } else if (server.MustRestart()) {
+    const Restart restart{server.DivergedAt()};
+    if (!restart.diverged_at) {
+      if (!server.MustRestart()) continue;
       spdlog::warn("the peer's image did not arrive whole: starting again from this disk");
-    } else {
-      continue;
     }
     server.Stop();
     return restart;
@@ -235,6 +217,7 @@ void RunServer(const Job& job, const std::string& name) {
   BecomeNode(name);
   const sigset_t signals = ServerSignals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  FinishSettingAside(spec.data_dir);
   if (!spec.shard) spec.shard = AwaitShard(job, spec);
   if (!spec.shard) return;
   while (const std::optional<Restart> restart = Serve(job, spec, signals)) {

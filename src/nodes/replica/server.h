@@ -27,7 +27,8 @@ class Server {
   // Stops serving, and saves. Throws Error if it could not.
   void Stop();
   pb::ReplicaBeat Report();
-  bool Diverged();
+  // Its highest version, if it holds steps that the job has gone on without.
+  std::optional<Version> DivergedAt();
   bool MustRestart();
   std::filesystem::path folder() const { return folder_.path(); }
   void SetCapacity(const pb::Capacity& capacity) {

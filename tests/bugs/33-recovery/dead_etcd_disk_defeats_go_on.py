@@ -16,7 +16,6 @@ Cause: src/admin/host/etcd_keeper.cc, EtcdKeeper::Tend, publishes a standing wit
   (`waits`), and src/admin/status/report.cc, NameAwaitedHosts, names only silent hosts.
 """
 
-# Open: hang.
 # Uses loop devices
 
 import fcntl

@@ -14,7 +14,6 @@ Cause: src/core/protocol/coordinator/release_watch.cc keeps one entry for both "
   entries with given_up_at == 0.
 """
 
-# Open: broken promise.
 import time
 
 from counting import push

@@ -12,7 +12,6 @@ Cause: src/core/protocol/coordinator/slot_planner.cc, SlotPlanner::OnRequest: th
   refused because of the first one's place in the same draft plan, and the whole draft is dropped.
 """
 
-# Open: broken promise.
 import re
 from pathlib import Path
 

@@ -12,7 +12,6 @@ Cause: src/admin/cli/go_on.cc, GiveConsent, first orders etcd to go on. Replicas
   prove the record, so recovery ends before the consent arrives, and Coordinator::OnGoOn drops it.
 """
 
-# Open: hang.
 import re
 import time
 from pathlib import Path

@@ -14,7 +14,6 @@ Cause: src/admin/cli/go_on.cc, SilentNodes, refuses if any node of the host answ
   keeps no data, so `paceline host` runs it well on a machine whose disk is dead.
 """
 
-# Open: broken promise.
 # Variants: --read-only
 
 import sys

@@ -12,7 +12,6 @@ Cause: src/nodes/replica/server.cc, SetAside, renames the files one by one, and 
   that at the next start.
 """
 
-# Open: lost data.
 import time
 from pathlib import Path
 

@@ -15,7 +15,6 @@ Cause: src/core/protocol/replica/replica.cc, Replica::JoinsEraOf, compares only 
   only with the next one, so it is taken for a round that was never acknowledged. (From reading.)
 """
 
-# Open: lost data.
 # Variants: --old-disks
 
 import sys

@@ -16,7 +16,6 @@ Cause: src/core/protocol/ledger/lineage.cc, PartingOf, answers 1 when the 64 ter
   and the standbys then take over in turn (see worker_is_not_told_of_lost_steps.py).
 """
 
-# Open: lost data.
 import time
 from pathlib import Path
 

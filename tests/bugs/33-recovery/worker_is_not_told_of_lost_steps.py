@@ -16,7 +16,6 @@ Cause: src/core/protocol/coordinator/client_roster.cc, ClientRoster::OnBeat, ign
   (record_keeper.cc, RecordKeeper::BetterPlaced).
 """
 
-# Open: hang.
 import time
 from pathlib import Path
 

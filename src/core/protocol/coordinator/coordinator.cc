@@ -14,6 +14,7 @@ pb::Status::Replica Describe(const ReplicaRoster& roster, const ReplicaRoster::S
   replica.set_reachable(roster.Reachable(slot));
   replica.set_cut_from_coordinator(!roster.HearsDirectly(slot));
   replica.set_caught_up(roster.Serving(slot) && !slot.stalls());
+  replica.set_disk_hangs(slot.beat.stall() == pb::ReplicaBeat::DISK);
   replica.set_applied_version(slot.beat.applied_version());
   *replica.mutable_totals() = slot.beat.totals();
   return replica;
@@ -95,6 +96,8 @@ void Coordinator::OnStatusRequest(Sender from, const pb::StatusRequest& request)
 
 std::optional<pb::Prospect> Coordinator::OnGoOn(const pb::GoOn& consent) {
   if (recovery_ && generation_ < consent.generation()) Resign(consent.generation() - 1);
+  // A recovery that needed only etcd to run again is over before the operator's word comes.
+  if (sequencer_ && !consent.trial()) return sequencer_->OnGoOn(consent);
   if (!recovery_) return std::nullopt;
   if (!consent.trial()) recovery_->Allow(consent);
   return recovery_->ProspectOf(consent);

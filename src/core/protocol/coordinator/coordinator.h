@@ -26,7 +26,7 @@ class Coordinator {
   void Tick();
   // Call just before a planned stop. If it is active, a standby takes over at once.
   void SayFarewell();
-  // The operator repeats it until the job commits. Returns none unless this one recovers.
+  // The operator repeats it until the job commits and waits for nothing. A standby returns none.
   std::optional<pb::Prospect> OnGoOn(const pb::GoOn& consent);
 
   pb::Status Status(const pb::StatusRequest& request) const;

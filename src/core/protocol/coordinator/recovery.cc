@@ -253,7 +253,8 @@ void Recovery::OnLedger(pb::LedgerState ledger) {
   result_->committed_squares = std::move(squares);
   result_->given_up = roll_call.GivenUp();
   if (roll_call.IsSeamless()) result_->era = record_.provenance().era();
-  if (result_->era == 0) result_->era = Mix(config_.boot ^ Mix(record_.generation())) | 1;
+  if (result_->era == 0) result_->era = EraOf(promise_.generation(), promise_.holder_boot());
+  if (roll_call.HasNoProof()) result_->unproved_era = result_->era;
 }
 
 void Recovery::ExplainDelay(Peer client) {

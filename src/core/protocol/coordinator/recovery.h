@@ -19,6 +19,7 @@ struct Inheritance {
   std::optional<pb::Squares> committed_squares = {};
   uint64_t era = 0;
   std::vector<pb::Release> given_up = {};  // At the operator's word.
+  uint64_t unproved_era = 0;  // The era, if a disk that did not answer may hold a later commit.
 };
 
 // A new generation's first task: to fence off the older ones, and learn what they may have

@@ -28,15 +28,37 @@ ReleaseWatch::ReleaseWatch(const CoordinatorConfig& config, const ReplicaRoster&
       event_log_(event_log),
       given_up_(std::move(given_up)) {}
 
+void ReleaseWatch::RecordGivenUp(Version version) { GiveUp(std::exchange(given_up_, {}), version); }
+
+void ReleaseWatch::GiveUpSilent(const pb::GoOn& consent, Version version) {
+  std::vector<pb::Release> silent;
+  for (const std::string& name : consent.without()) {
+    const auto known = std::ranges::find(keeper_.releases(), name, &pb::Release::name);
+    if (known != keeper_.releases().end() && known->away()) continue;
+    if (!IsServer(name) || roster_.CanAnswer(name)) continue;
+    silent.emplace_back().set_name(name);
+    silent.back().set_away(true);
+  }
+  GiveUp(silent, version);
+}
+
+bool ReleaseWatch::AreLoggedIn(const pb::LedgerState& ledger) const {
+  const auto bytes = [](const pb::Release& release) { return release.SerializeAsString(); };
+  return std::ranges::equal(keeper_.releases(), ledger.slot_map().releases(), {}, bytes, bytes);
+}
+
 // Each change comes with an event, whose round takes the slot map to the replicas.
-void ReleaseWatch::RecordGivenUp(Version version) {
-  if (given_up_.empty()) return;
+void ReleaseWatch::GiveUp(const std::vector<pb::Release>& servers, Version version) {
+  if (servers.empty()) return;
   Releases releases = keeper_.releases();
   std::vector<std::string> names;
-  for (pb::Release& release : std::exchange(given_up_, {})) {
-    names.push_back(release.name());
+  for (const pb::Release& server : servers) {
+    names.push_back(server.name());
+    const bool was_listed = std::ranges::count(releases, server.name(), &pb::Release::name) > 0;
+    pb::Release& release = EntryOf(server.name(), releases);
+    release.set_also_vacated(was_listed && IsVacated(release));
     release.set_given_up_at(version);
-    EntryOf(names.back(), releases) = std::move(release);
+    release.set_away(server.away());
   }
   keeper_.Release(std::move(releases));
   event_log_.Note("recovery", fmt::format("the job goes on without what {:.200} may hold",
@@ -54,7 +76,9 @@ void ReleaseWatch::Inherit(const pb::LedgerState& ledger) {
 void ReleaseWatch::OnVacate(const pb::MoveRequest& request) {
   Releases releases = keeper_.releases();
   for (const std::string& name : request.vacate()) {
-    if (IsServer(name)) EntryOf(name, releases);
+    if (!IsServer(name)) continue;
+    pb::Release& release = EntryOf(name, releases);
+    release.set_also_vacated(release.given_up_at() != 0);
   }
   keeper_.Release(std::move(releases));
 }
@@ -63,7 +87,10 @@ void ReleaseWatch::Review() {
   if (keeper_.releases().empty()) return;
   Releases releases;
   for (pb::Release release : keeper_.releases()) {
-    const bool has_rejoined = HasRejoined(release);
+    const bool is_vacated = IsVacated(release) && !IsIncoming(release.name());
+    if (Serves(release.name())) release.clear_given_up_at();
+    release.set_also_vacated(is_vacated && release.given_up_at() != 0);
+    const bool has_rejoined = !is_vacated && release.given_up_at() == 0;
     const bool away = !has_rejoined && IsAway(release);
     if (away != release.away()) {
       event_log_.Note("recovery",
@@ -84,18 +111,19 @@ bool ReleaseWatch::IsServer(const std::string& name) const {
          std::ranges::any_of(keeper_.assignments(), is_it, &pb::Assignment::node);
 }
 
-bool ReleaseWatch::HasRejoined(const pb::Release& release) const {
-  if (release.given_up_at() != 0) {
-    const auto at = roster_.Find(PeerOfNode(release.name()));
-    return at && roster_.Serving(roster_.slot(*at));
-  }
+bool ReleaseWatch::Serves(const std::string& name) const {
+  const auto at = roster_.Find(PeerOfNode(name));
+  return at && roster_.Serving(roster_.slot(*at)) && roster_.CanAnswer(name);
+}
+
+bool ReleaseWatch::IsIncoming(const std::string& name) const {
   return std::ranges::any_of(keeper_.assignments(), [&](const pb::Assignment& entry) {
-    return entry.node().name() == release.name() && entry.stage() == pb::Assignment::INCOMING;
+    return entry.node().name() == name && entry.stage() == pb::Assignment::INCOMING;
   });
 }
 
 bool ReleaseWatch::IsAway(const pb::Release& release) const {
-  if (roster_.Reaches(release.name())) return false;
+  if (roster_.CanAnswer(release.name())) return false;
   return release.away() || (!roster_.Find(PeerOfNode(release.name())) && roster_.HasMetAll());
 }
 

@@ -8,6 +8,11 @@
 
 namespace paceline {
 
+// Whether it was drained, or its slot moved. It may have been given up as well.
+inline bool IsVacated(const pb::Release& release) {
+  return release.given_up_at() == 0 || release.also_vacated();
+}
+
 // Keeps the slot map's list of servers that the operator has drained or given up. A recovery waits
 // for none of them that was away, so each counts as away only for as long as it is.
 class ReleaseWatch {
@@ -19,14 +24,19 @@ class ReleaseWatch {
   bool GivesUp() const { return !given_up_.empty(); }
   // Call just before each commit.
   void RecordGivenUp(Version version);
+  // For a word that comes when the job runs already. `version` is its next.
+  void GiveUpSilent(const pb::GoOn& consent, Version version);
+  bool AreLoggedIn(const pb::LedgerState& ledger) const;
   // Lists those that a ledger of an earlier release shows only in its events.
   void Inherit(const pb::LedgerState& ledger);
   void OnVacate(const pb::MoveRequest& request);
   void Review();
 
  private:
+  void GiveUp(const std::vector<pb::Release>& servers, Version version);
   bool IsServer(const std::string& name) const;
-  bool HasRejoined(const pb::Release& release) const;
+  bool Serves(const std::string& name) const;
+  bool IsIncoming(const std::string& name) const;
   bool IsAway(const pb::Release& release) const;
 
   const CoordinatorConfig& config_;

@@ -178,6 +178,10 @@ bool ReplicaRoster::Reaches(const std::string& name) const {
   return server != nullptr && Reachable(*server);
 }
 
+bool ReplicaRoster::CanAnswer(const std::string& name) const {
+  return Reaches(name) && FindServer(name)->beat.stall() != pb::ReplicaBeat::DISK;
+}
+
 bool ReplicaRoster::HasMetAll() const { return host_.Now() - started_ >= timing::kTimeToMeet; }
 
 std::optional<ReplicaRoster::Position> ReplicaRoster::Find(Peer peer) const {

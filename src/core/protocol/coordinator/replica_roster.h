@@ -85,6 +85,8 @@ class ReplicaRoster {
   // With a slot or without. Null if it is unknown.
   const Slot* FindServer(const std::string& name) const;
   bool Reaches(const std::string& name) const;
+  // One whose disk hangs is reached, but can neither promise nor vote.
+  bool CanAnswer(const std::string& name) const;
   // Whether this process has listened for long enough to know of every server that runs.
   bool HasMetAll() const;
   // The slot that the latest directive to any of the shard's replicas named.

@@ -180,14 +180,15 @@ RollCall::Names RollCall::Away() const {
 
 RollCall::Names RollCall::Silent(Names names) const {
   for (const std::string& name : Away()) {
-    if (!roster_.Reaches(name)) names.erase(name);
+    if (!roster_.CanAnswer(name)) names.erase(name);
   }
   // A spare that offers itself holds nothing.
   for (const auto& [name, spare] : roster_.spares()) {
     if (!spare.shard && roster_.Reachable(spare)) names.erase(name);
   }
   std::erase_if(names, [this](const std::string& name) {
-    return testimony_.replies.contains(name) || IsExcused(name);
+    // The operator names whole machines, of which some servers may be about to answer.
+    return testimony_.replies.contains(name) || (IsExcused(name) && !roster_.CanAnswer(name));
   });
   return names;
 }

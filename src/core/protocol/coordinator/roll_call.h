@@ -53,6 +53,8 @@ class RollCall {
   std::optional<pb::CommitRecord> AmendedRecord() const;
   // Whether the record names the last commit, and nothing can have been lost.
   bool IsSeamless() const;
+  // Whether neither the record nor any shard's witnesses vouch for that commit.
+  bool HasNoProof() const { return unproved_shards_.size() == roster_.shards(); }
   std::vector<pb::Release> GivenUp() const;
   // Describes what has been seen, and is not on the chosen history.
   std::vector<std::string> Rivals() const;

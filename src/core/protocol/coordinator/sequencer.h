@@ -9,6 +9,7 @@
 #include "core/protocol/coordinator/freshness_gauge.h"
 #include "core/protocol/coordinator/inquirer.h"
 #include "core/protocol/coordinator/manifest_trial.h"
+#include "core/protocol/coordinator/outsiders.h"
 #include "core/protocol/coordinator/quorum.h"
 #include "core/protocol/coordinator/release_watch.h"
 #include "core/protocol/coordinator/round_savings.h"
@@ -33,6 +34,7 @@ class Sequencer {
   void OnRecordChanged();
   void OnSlotsChanged() { director_.OnSlotsChanged(); }
   std::string OnMove(const pb::MoveRequest& request);
+  pb::Prospect OnGoOn(const pb::GoOn& consent);
   void OnDisconnect(Peer peer);
   void Tick();
 
@@ -68,6 +70,7 @@ class Sequencer {
   CoordinatorHost& host_;
   const ReplicaRoster& roster_;
   RecordKeeper& keeper_;
+  const uint64_t unproved_era_;
 
   Ledger tip_;  // What the next round builds on.
   ManifestTrial trial_;
@@ -84,6 +87,7 @@ class Sequencer {
   RoundSavings savings_;
   SlotPlanner planner_;
   ReleaseWatch releases_;
+  Outsiders outsiders_{host_, roster_, keeper_, director_, event_log_};
   ClientRoster clients_;
   WorkerWatch watch_;
   Inquirer inquirer_;

@@ -26,6 +26,10 @@ ShardDirector::ShardDirector(Host& host, const ReplicaRoster& roster, RecordKeep
       committed_squares_(inheritance.committed_squares) {
   ExtendLineage(inheritance.ledger);
   if (!inheritance.given_up.empty()) lineage_.set_changed_version(lineage_.version() + 1);
+  // A replica that joins before this term's first commit must be able to tell how it began.
+  pb::Term& coming = *lineage_.add_terms();
+  coming.set_first_version(lineage_.version() + 1);
+  coming.set_unproved_era(inheritance.unproved_era);
   for (uint32_t shard = 0; shard < roster.shards(); ++shard) {
     for (const auto& slot : roster.slots(shard)) {
       shards_[shard].slots.push_back({slot.peer});

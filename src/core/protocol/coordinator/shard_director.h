@@ -53,6 +53,7 @@ class ShardDirector {
   Stamp RequestConfirmation();
   bool Confirmed(Stamp ticket) const;
 
+  const pb::Directive::Lineage& lineage() const { return lineage_; }
   const Primaries& primaries() const { return primaries_; }
   const PlacementPublisher& placement() const { return placement_; }
   // Receipts gathered under an earlier placement may be from a replica that is no longer primary.

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "core/base/host_name.h"
+#include "core/protocol/coordinator/release_watch.h"
 
 namespace paceline {
 namespace {
@@ -43,22 +44,39 @@ SlotPlanner::SlotPlanner(Host& host, const ReplicaRoster& roster, RecordKeeper& 
 
 std::string SlotPlanner::OnRequest(const pb::MoveRequest& request) {
   Assignments plan = keeper_.assignments();
+  std::vector<Position> later;
   for (const std::string& name : request.vacate()) {
     const auto at = roster_.Find(PeerOfNode(name));
     if (!at) continue;
     if (at->index == roster_.voters()) return name + " is taking a slot; ask again once it has";
-    if (std::string refusal = Plan(*at, request, plan); !refusal.empty()) return refusal;
+    const pb::Assignment* move = MoveOf(at->shard, plan);
+    const bool waits_its_turn =
+        move != nullptr && move->index() != at->index &&
+        std::ranges::count(request.vacate(), roster_.slot({at->shard, move->index()}).node.name()) >
+            0;
+    if (waits_its_turn) {
+      later.push_back(*at);
+    } else if (std::string refusal = Plan(*at, request, plan); !refusal.empty()) {
+      return refusal;
+    }
+  }
+  Assignments whole = plan;
+  for (const Position at : later) {
+    if (std::string refusal = SeatSpare(at, request, whole); !refusal.empty()) return refusal;
   }
   Adopt(std::move(plan), request.author() + " asked for it");
   return "";
 }
 
+const pb::Assignment* SlotPlanner::MoveOf(uint32_t shard, const Assignments& plan) const {
+  const pb::Assignment* recorded = NewcomerOf(keeper_.record().slot_map().assignments(), shard);
+  return recorded != nullptr ? recorded : NewcomerOf(plan, shard);
+}
+
 std::string SlotPlanner::Plan(Position at, const pb::MoveRequest& request,
                               Assignments& plan) const {
-  const ReplicaRoster::Slot& holder = roster_.slot(at);
-  const std::string& name = holder.node.name();
-  const pb::Assignment* recorded = NewcomerOf(keeper_.record().slot_map().assignments(), at.shard);
-  if (const auto* newcomer = recorded != nullptr ? recorded : NewcomerOf(plan, at.shard)) {
+  const std::string& name = roster_.slot(at).node.name();
+  if (const pb::Assignment* newcomer = MoveOf(at.shard, plan)) {
     if (newcomer->index() == at.index) {
       const std::string& coming = newcomer->node().name();
       if (request.to().empty() || request.to() == coming) return "";
@@ -67,6 +85,13 @@ std::string SlotPlanner::Plan(Position at, const pb::MoveRequest& request,
     return fmt::format("shard {} moves one replica at a time, and {} is to take another slot",
                        at.shard, newcomer->node().name());
   }
+  return SeatSpare(at, request, plan);
+}
+
+std::string SlotPlanner::SeatSpare(Position at, const pb::MoveRequest& request,
+                                   Assignments& plan) const {
+  const ReplicaRoster::Slot& holder = roster_.slot(at);
+  const std::string& name = holder.node.name();
   if (!roster_.HasMajority(at.shard)) {
     return fmt::format("shard {} has no majority; start one of its replicas again first", at.shard);
   }
@@ -78,8 +103,8 @@ std::string SlotPlanner::Plan(Position at, const pb::MoveRequest& request,
                              at.shard);
   }
   // Two copies in one place still beat a missing one.
-  const auto [same_host, same_zone] = Crowding(at, spare->node);
-  const auto [host_now, zone_now] = Crowding(at, holder.node);
+  const auto [same_host, same_zone] = Crowding(at, spare->node, plan);
+  const auto [host_now, zone_now] = Crowding(at, holder.node, plan);
   const auto decisive = [&](size_t others, size_t now) {
     return others > now && IsDecisive(others);
   };
@@ -103,7 +128,7 @@ const SlotPlanner::Spare* SlotPlanner::BestSpare(Position at, const pb::MoveRequ
   // One that was vacated may be about to be switched off. Any other that once held this shard has
   // most of the data, and is of no use to another.
   const auto cost = [&](const Spare& spare) {
-    const auto [host, zone] = Crowding(at, spare.node);
+    const auto [host, zone] = Crowding(at, spare.node, plan);
     return std::tuple(failed_.contains(spare.peer), IsDecisive(host), IsDecisive(zone),
                       WasVacated(spare.node.name()), host, zone, !spare.shard.has_value());
   };
@@ -121,16 +146,23 @@ const SlotPlanner::Spare* SlotPlanner::BestSpare(Position at, const pb::MoveRequ
 
 bool SlotPlanner::WasVacated(const std::string& server) const {
   return std::ranges::any_of(keeper_.releases(), [&](const pb::Release& release) {
-    return release.name() == server && release.given_up_at() == 0;
+    return release.name() == server && IsVacated(release);
   });
 }
 
-// How many of the shard's other slots are on the node's host, and in its zone.
-std::pair<size_t, size_t> SlotPlanner::Crowding(Position at, const pb::Node& node) const {
+// How many of the shard's other slots are on the node's host, and in its zone, once the plan's
+// moves are done.
+std::pair<size_t, size_t> SlotPlanner::Crowding(Position at, const pb::Node& node,
+                                                const Assignments& plan) const {
   std::pair<size_t, size_t> crowding;
   for (uint32_t index = 0; index < roster_.voters(); ++index) {
     if (index == at.index) continue;
-    const pb::Node& other = roster_.slot({at.shard, index}).node;
+    const auto move = std::ranges::find_if(plan, [&](const pb::Assignment& entry) {
+      return entry.shard() == at.shard && entry.index() == index &&
+             entry.stage() == pb::Assignment::INCOMING;
+    });
+    const pb::Node& other =
+        move != plan.end() ? move->node() : roster_.slot({at.shard, index}).node;
     crowding.first += OnOneHost(other.address(), node.address()) ? 1 : 0;
     crowding.second += !node.zone().empty() && other.zone() == node.zone() ? 1 : 0;
   }

@@ -19,7 +19,8 @@ class SlotPlanner {
  public:
   SlotPlanner(Host& host, const ReplicaRoster& roster, RecordKeeper& keeper, EventLog& event_log);
 
-  // Starts all of the moves or none. Returns why not; empty if they are under way or done.
+  // Starts a move in each shard that needs one, if spares are there for all that it asks. The
+  // operator repeats it for a shard's next. Returns why not; empty if they are under way or done.
   std::string OnRequest(const pb::MoveRequest& request);
   // Sends spares to the slots of replicas that have been away for this long, and to those that
   // crowd a shard into one host or zone.
@@ -44,9 +45,13 @@ class SlotPlanner {
   };
 
   std::string Plan(Position at, const pb::MoveRequest& request, Assignments& plan) const;
+  // The same, whatever other move the shard has.
+  std::string SeatSpare(Position at, const pb::MoveRequest& request, Assignments& plan) const;
+  const pb::Assignment* MoveOf(uint32_t shard, const Assignments& plan) const;
   const Spare* BestSpare(Position at, const pb::MoveRequest& request,
                          const Assignments& plan) const;
-  std::pair<size_t, size_t> Crowding(Position at, const pb::Node& node) const;
+  std::pair<size_t, size_t> Crowding(Position at, const pb::Node& node,
+                                     const Assignments& plan = {}) const;
   bool IsDecisive(size_t others) const {
     return 2 * (others + 1) >= roster_.voters() && others > 0;
   }

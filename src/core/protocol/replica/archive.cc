@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/protocol/timing/replication.h"
 #include "core/protocol/wire/capacity.h"
 
 namespace paceline {
@@ -54,6 +55,7 @@ void Archive::Replay(const std::function<void(const pb::LogEntry&, std::vector<R
     logged_bytes_ += CostOf(record);
   });
   unsettled_.SettleThrough(ledger_.version());  // Some may be older than the snapshot.
+  unlogged_commit_since_.reset();
 }
 
 Version Archive::CountRecord(const std::vector<RoundPtr>& rounds, size_t bytes) {
@@ -72,6 +74,7 @@ void Archive::Append(const std::vector<RoundPtr>& rounds, Done done) {
   pb::LogEntry entry;
   *entry.mutable_promise() = promise_;
   entry.set_committed_round(ledger_.round());
+  unlogged_commit_since_.reset();
   if (ledger_.state().has_squares()) *entry.mutable_committed_squares() = ledger_.state().squares();
   Payload record(1);
   EncodeRounds(rounds, *entry.mutable_rounds(), record);
@@ -147,6 +150,12 @@ void Archive::OnCommitted() {
   unsettled_.SettleThrough(ledger_.version());
   committed_.push_back(ledger_.round());
   if (ledger_.state().has_squares()) squares_[ledger_.version()] = ledger_.state().squares();
+  if (ledger_.state().quiet_rounds() == 0) unlogged_commit_since_ = host_.Now();
+}
+
+void Archive::LogCommitIfDue() {
+  if (!unlogged_commit_since_ || writes_ > 0) return;
+  if (host_.Now() - *unlogged_commit_since_ >= timing::kLongestUnloggedCommit) Append({}, nullptr);
 }
 
 const pb::Squares* Archive::SquaresAt(Version version) const {

@@ -35,6 +35,8 @@ class Archive {
   void EraseAbandoned(const pb::Capacity& capacity);
   // Call after each round that the ledger applies.
   void OnCommitted();
+  // So that this disk alone can show the last step to have been acknowledged.
+  void LogCommitIfDue();
   // Of a committed round. Null if it does not clip, or has been dropped from the log.
   const pb::Squares* SquaresAt(Version version) const;
   // Whether the committed rounds after `version` have not been dropped from the log.
@@ -115,6 +117,7 @@ class Archive {
   std::map<Version, pb::Squares> squares_;  // Of those that clip.
   std::optional<Cut> covered_;              // By the last snapshot, and not yet dropped.
   size_t logged_at_drop_ = 0;
+  std::optional<Time> unlogged_commit_since_;
   Time busy_since_;
   Duration busy_time_{};
   size_t queued_bytes_ = 0;

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "core/protocol/ledger/ledger.h"
+#include "core/protocol/ledger/lineage.h"
 #include "core/protocol/replica/archive.h"
 #include "core/protocol/replica/heartbeat.h"
 #include "core/protocol/replica/image_cache.h"
@@ -54,6 +56,8 @@ class Replica {
   // It holds steps that the job has gone on without. It then does nothing more, so that its owner
   // can set its files aside before they are overwritten.
   bool diverged() const { return diverged_; }
+  // Of the rounds that it holds, known to be committed or not.
+  Version HighestVersion() const;
   // It freed its tables for a peer's image, which then failed to arrive. It does nothing more, and
   // its owner must start it again from its disk.
   bool must_restart() const { return served_.released() && !rebuilder_.running(); }
@@ -100,12 +104,16 @@ class Replica {
   bool AwaitsImage() const { return rebuilder_.running() || served_.released(); }
   void OnRebuildEnded(const ImageLoader* image, Peer source);
   void Adopt(const ImageLoader& image);
-  bool JoinsEraOf(const pb::Directive& directive);
   bool Lacking() const;
   bool IsTooLong(size_t queued_bytes);
   bool LogIsFull();
   bool Overloaded();
   static RoundSummary Summarize(const Round& round);
+
+  // replica_history.cc: whether it is on the job's history.
+  bool JoinsEraOf(const pb::Directive& directive);
+  bool HoldsUnheardSteps(const Tip& job) const;
+  void NoteHeardBy(const pb::Promise& promise);
 
   // replica_votes.cc: what it tells its peers, and tells and promises the coordinator.
   void OnDirective(Peer from, const pb::Directive& directive);
@@ -131,7 +139,8 @@ class Replica {
   pb::Directive directive_;
   uint64_t era_ = 0;  // In which it was found to be on the job's history. 0 at each start.
   uint64_t objects_to_ = 0;
-  std::vector<Peer> peers_;  // The shard's other replicas, the primary first.
+  std::set<uint64_t> heard_in_eras_;  // This disk has answered their recoveries.
+  std::vector<Peer> peers_;           // The shard's other replicas, the primary first.
   pb::Capacity capacity_;
   std::optional<Version> floor_;   // What was committed when the coordinator confirmed this boot.
   uint64_t floor_generation_ = 0;  // That coordinator's.

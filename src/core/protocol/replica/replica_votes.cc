@@ -123,6 +123,7 @@ void Replica::OnPromiseRequest(Peer from, const pb::Promise& asked) {
   if (!granted) return answer();
   const bool is_new = asked.generation() > promise_.generation();
   promise_ = asked;
+  NoteHeardBy(asked);
   heartbeat_.Follow(from);
   heartbeat_.Beat();
   if (is_new) return archive_.Append({}, answer);
@@ -151,6 +152,7 @@ void Replica::OnStatusRequest(Peer from, const pb::StatusRequest& request) {
   self.set_shard(config_.shard.index);
   self.set_reachable(true);
   self.set_caught_up(CaughtUp() && Stall() == pb::ReplicaBeat::NO_STALL);
+  self.set_disk_hangs(Stall() == pb::ReplicaBeat::DISK);
   self.set_applied_version(served_.summary().version);
   if (request.table_sizes())
     return served_.SendWithSizes(from, std::move(message), ledger_.catalog());

@@ -85,6 +85,8 @@ inline constexpr Duration kDeltaSilence = kReplicaSilence;
 // A primary may be this much slower than its neighbours, or than earlier rounds, on top of a
 // factor.
 inline constexpr Duration kSlownessMargin = 2s;
+// The next round tells the log that the last is committed. If none comes, a record of its own does.
+inline constexpr Duration kLongestUnloggedCommit = 2 * kReplicaTick;
 // From then on `status` names the shard that a round waits for.
 inline constexpr Duration kNoticeableRound = 500ms;
 
