@@ -191,7 +191,9 @@ TEST_P(ClientAhead, IsToldOfLostStepsOnlyByACoordinatorThatLeads) {
   Quiesce();
   pb::View of_lost_history;
   of_lost_history.mutable_ledger()->set_version(version() + 100);
-  of_lost_history.mutable_ledger()->add_terms()->set_id(1);
+  pb::Term& term = *of_lost_history.mutable_ledger()->add_terms();
+  term.set_first_version(1);
+  term.set_id(1);
   SeenHistory seen;
   ASSERT_TRUE(seen.Admit(of_lost_history));
 

@@ -17,18 +17,20 @@ double UpdateOf(const PushedStep& step, const std::string& table, size_t cell) {
   return step.updates.contains(table) ? step.updates.at(table)[cell] : 0;
 }
 
-// No amount is negative, and `total` is the sum of all the `steps`.
-bool IsSumOfSome(std::span<const Amounts> steps, Amounts wanted, Amounts total) {
+// No amount is negative, and `total` is the sum of all the `steps`. The search can be long, so it
+// works in place. Amounts are whole numbers, so a failure leaves both exactly as they were.
+bool IsSumOfSome(std::span<const Amounts> steps, Amounts& wanted, Amounts& total) {
   for (size_t i = 0; i < wanted.size(); ++i) {
     if (wanted[i] < 0 || wanted[i] > total[i]) return false;
   }
   if (steps.empty()) return true;
   std::ranges::transform(total, steps[0], total.begin(), std::minus{});
-  // A preview holds most of the steps, and a search that first leaves them out can take minutes.
-  Amounts rest(wanted.size());
-  std::ranges::transform(wanted, steps[0], rest.begin(), std::minus{});
-  return IsSumOfSome(steps.subspan(1), std::move(rest), total) ||
-         IsSumOfSome(steps.subspan(1), std::move(wanted), total);
+  if (IsSumOfSome(steps.subspan(1), wanted, total)) return true;
+  std::ranges::transform(wanted, steps[0], wanted.begin(), std::minus{});
+  if (IsSumOfSome(steps.subspan(1), wanted, total)) return true;
+  std::ranges::transform(wanted, steps[0], wanted.begin(), std::plus{});
+  std::ranges::transform(total, steps[0], total.begin(), std::plus{});
+  return false;
 }
 
 // Gradients are positive, so each can only lower a weight, and by no more than this.
@@ -65,7 +67,7 @@ bool IsBuiltOn(const History& history, Version version, const Rows& values, uint
         total.back() += steps[i].emplace_back(UpdateOf(*unsaved[i], table, cell));
     }
   }
-  return IsSumOfSome(steps, std::move(wanted), std::move(total));
+  return IsSumOfSome(steps, wanted, total);
 }
 
 }  // namespace
