@@ -183,6 +183,31 @@ TEST_F(GivingUp, AServerThatWasDrainedBeforeStaysALastResort) {
   Await("it to rejoin", [&] { return ledger().slot_map().releases_size() == 1; });
 }
 
+// The parameter is the kind of message that comes as if from another history.
+class Fence : public GivingUp, public testing::WithParamInterface<pb::Envelope::BodyCase> {};
+
+TEST_P(Fence, KeepsOutAClientOfAnotherHistory) {
+  Start(1);
+  Quiesce();
+  bool forging = false;
+  job_->network().set_filter([&](const Process& from, const Process& to, Message message) {
+    if (forging || &from != &worker(0) || message.envelope.body_case() != GetParam())
+      return Verdict::kPass;
+    message.envelope.mutable_seen()->set_term(1);
+    forging = true;
+    job_->network().Send(worker(0), to.peer(), std::move(message));
+    forging = false;
+    return Verdict::kDrop;
+  });
+  const uint64_t saved = worker(0).saved();
+  LetWorkersGoOn();
+  RunFor(1s);
+  EXPECT_EQ(worker(0).saved(), saved);
+}
+
+INSTANTIATE_TEST_SUITE_P(PushesAndBeats, Fence,
+                         testing::Values(pb::Envelope::kStage, pb::Envelope::kClientBeat));
+
 // The parameter says whether the coordinator may have been deposed.
 class ClientAhead : public GivingUp, public testing::WithParamInterface<bool> {};
 

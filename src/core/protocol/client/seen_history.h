@@ -14,6 +14,7 @@ class SeenHistory {
   bool Admit(const pb::View& view);
   // Empty unless the job has gone on from less. It then stays set.
   const std::string& refusal() const { return refusal_; }
+  Version version() const { return version_; }
   const Terms& terms() const { return terms_; }
 
  private:

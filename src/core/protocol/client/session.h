@@ -7,6 +7,7 @@
 
 #include "core/model/table_spec.h"
 #include "core/protocol/client/command_queue.h"
+#include "core/protocol/client/fenced_host.h"
 #include "core/protocol/client/known_tables.h"
 #include "core/protocol/client/membership.h"
 #include "core/protocol/client/neighbours/push_aggregator.h"
@@ -108,10 +109,10 @@ class Session {
   Duration BeatInterval() const;
   bool IsRecent(std::optional<Time> contact) const;
 
-  Host& host_;
+  SeenHistory seen_;
+  FencedHost host_;
   std::vector<Peer> coordinators_;
   JobView job_;
-  SeenHistory seen_;
   KnownTables tables_;
   Stager stager_;
   Reader reader_;

@@ -49,7 +49,7 @@ void Coordinator::OnMessage(Sender from, Message message) {
 
 void Coordinator::OnClientBeat(Sender from, Message message) {
   pb::ClientBeat& beat = *message.envelope.mutable_client_beat();
-  if (sequencer_) return sequencer_->OnClientBeat(from, std::move(beat));
+  if (sequencer_) return sequencer_->OnClientBeat(from, std::move(message.envelope));
   if (recovery_) return recovery_->ExplainDelay(from.peer);
   strays_.OnBeat(from.peer, beat, host_.Now());
   if (!beat.hears_no_coordinator()) return;
@@ -72,7 +72,7 @@ void Coordinator::OnRelay(Peer from, Message message) {
   try {
     sequencer_->OnClientBeat(
         {relay.client(), relay.is_operator() ? Role::kOperator : Role::kWorker},
-        std::move(*inner.envelope.mutable_client_beat()), from);
+        std::move(inner.envelope), from);
   } catch (const InvalidArgument& error) {
     // The standby is not at fault, and would take a closed connection for this process's death.
     host_.Log(fmt::format("a beat that a standby passed on is refused: {}", error.what()));

@@ -42,7 +42,8 @@ void Outsiders::TellClient(Peer client, const Ahead& ahead) {
   pb::View& view = *message.envelope.mutable_view();
   view.set_generation(keeper_.generation());
   view.mutable_ledger()->set_version(lineage.version());
-  *view.mutable_ledger()->mutable_terms() = TermsSince(lineage.terms(), lineage.version());
+  *view.mutable_ledger()->mutable_terms() =
+      TermsSince(lineage.terms(), std::min(ahead.seen, lineage.version()));
   if (ahead.via != 0) host_.Send(ahead.via, WrapForRelay({client}, message));
   host_.Send(client, std::move(message));
   if (ahead.seen <= noted_) return;

@@ -8,7 +8,7 @@
 namespace paceline {
 
 // Tells the job's history to those who get no views or directives, but may know of steps that it
-// lacks: clients that have seen a later version, and servers without a slot.
+// lacks: clients that have seen a version that it never made, and servers without a slot.
 //
 // To a deposed coordinator, everybody seems to know more. So each is told only once this generation
 // has been confirmed since it was heard.

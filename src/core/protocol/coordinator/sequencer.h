@@ -28,7 +28,7 @@ class Sequencer {
   Sequencer(const Sequencer&) = delete;
   Sequencer& operator=(const Sequencer&) = delete;
 
-  void OnClientBeat(Sender from, pb::ClientBeat beat, Peer via = 0);
+  void OnClientBeat(Sender from, pb::Envelope envelope, Peer via = 0);
   void OnReplicaBeat(ReplicaRoster::Position at);
   void OnSeenSending(Peer peer) { clients_.OnSeenSending(peer); }
   void OnRecordChanged();

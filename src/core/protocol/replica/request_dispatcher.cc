@@ -2,6 +2,8 @@
 
 #include "core/protocol/timing/staging.h"
 
+#include "core/protocol/ledger/fence.h"
+
 namespace paceline {
 namespace {
 
@@ -62,6 +64,7 @@ bool RequestDispatcher::TryStage(Sender from, Message& message) {
     return true;
   }
   if (stage.seen_version() > ledger_.version()) return false;
+  if (IsOffHistory(message.envelope.seen(), ledger_.state().terms())) return false;
   pushes_.OnStage(from, std::move(message));
   return true;
 }
@@ -74,6 +77,7 @@ bool RequestDispatcher::TryRead(Sender from, Message& message) {
     return true;
   }
   if (request.seen_version() > served) return false;
+  if (IsOffHistory(message.envelope.seen(), ledger_.state().terms())) return false;
   if (request.answer_bytes() > 0) {
     reads_.OnRequest(from.peer, std::move(message));
   } else {
