@@ -25,10 +25,10 @@ bool IsSumOfSome(std::span<const Amounts> steps, Amounts& wanted, Amounts& total
   }
   if (steps.empty()) return true;
   std::ranges::transform(total, steps[0], total.begin(), std::minus{});
-  if (IsSumOfSome(steps.subspan(1), wanted, total)) return true;
   std::ranges::transform(wanted, steps[0], wanted.begin(), std::minus{});
   if (IsSumOfSome(steps.subspan(1), wanted, total)) return true;
   std::ranges::transform(wanted, steps[0], wanted.begin(), std::plus{});
+  if (IsSumOfSome(steps.subspan(1), wanted, total)) return true;
   std::ranges::transform(total, steps[0], total.begin(), std::plus{});
   return false;
 }
@@ -46,7 +46,9 @@ bool CouldBeTrained(double fall, std::span<const PushedStep* const> steps, size_
 
 bool IsBuiltOn(const History& history, Version version, const Rows& values, uint32_t shard) {
   const ReferenceModel& model = history.at(version).model;
-  const std::vector<const PushedStep*> unsaved = history.Unsaved(version);
+  std::vector<const PushedStep*> unsaved = history.Unsaved(version);
+  // A preview mostly holds the oldest, so the search takes those first.
+  std::ranges::stable_sort(unsaved, {}, &PushedStep::seen_version);
   std::vector<Amounts> steps(unsaved.size());
   Amounts wanted;
   Amounts total;
