@@ -1,5 +1,6 @@
 #include "sim/oracle/preview_oracle.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@ namespace {
 
 constexpr double kHighestRate = 1.0 / 16;
 constexpr double kRounding = 1e-4;
+constexpr size_t kLongestTail = 18;
 
 using Amounts = std::vector<double>;  // One for each additive cell.
 
@@ -17,18 +19,44 @@ double UpdateOf(const PushedStep& step, const std::string& table, size_t cell) {
   return step.updates.contains(table) ? step.updates.at(table)[cell] : 0;
 }
 
+// That of a sum is the sum of its parts'.
+uint64_t Fingerprint(const Amounts& amounts) {
+  uint64_t print = 0;
+  for (const double amount : amounts)
+    print = print * 0x9e3779b97f4a7c15 + static_cast<uint64_t>(amount);
+  return print;
+}
+
+// All that the last steps can add up to, so that the search can turn back halfway.
+struct Tail {
+  explicit Tail(std::span<const Amounts> steps) : size(std::min(steps.size() / 2, kLongestTail)) {
+    std::vector<uint64_t> prints = {0};
+    for (const Amounts& step : steps.last(size)) {
+      const uint64_t print = Fingerprint(step);
+      for (size_t i = prints.size(); i > 0; --i) prints.push_back(prints[i - 1] + print);
+    }
+    sums.reserve(prints.size());
+    sums.insert(prints.begin(), prints.end());
+  }
+
+  size_t size;
+  absl::flat_hash_set<uint64_t> sums;
+};
+
 // No amount is negative, and `total` is the sum of all the `steps`. The search can be long, so it
 // works in place. Amounts are whole numbers, so a failure leaves both exactly as they were.
-bool IsSumOfSome(std::span<const Amounts> steps, Amounts& wanted, Amounts& total) {
+bool IsSumOfSome(std::span<const Amounts> steps, Amounts& wanted, Amounts& total,
+                 const Tail& tail) {
   for (size_t i = 0; i < wanted.size(); ++i) {
     if (wanted[i] < 0 || wanted[i] > total[i]) return false;
   }
   if (steps.empty()) return true;
+  if (steps.size() == tail.size && !tail.sums.contains(Fingerprint(wanted))) return false;
   std::ranges::transform(total, steps[0], total.begin(), std::minus{});
   std::ranges::transform(wanted, steps[0], wanted.begin(), std::minus{});
-  if (IsSumOfSome(steps.subspan(1), wanted, total)) return true;
+  if (IsSumOfSome(steps.subspan(1), wanted, total, tail)) return true;
   std::ranges::transform(wanted, steps[0], wanted.begin(), std::plus{});
-  if (IsSumOfSome(steps.subspan(1), wanted, total)) return true;
+  if (IsSumOfSome(steps.subspan(1), wanted, total, tail)) return true;
   std::ranges::transform(total, steps[0], total.begin(), std::plus{});
   return false;
 }
@@ -69,7 +97,7 @@ bool IsBuiltOn(const History& history, Version version, const Rows& values, uint
         total.back() += steps[i].emplace_back(UpdateOf(*unsaved[i], table, cell));
     }
   }
-  return IsSumOfSome(steps, wanted, total);
+  return IsSumOfSome(steps, wanted, total, Tail(steps));
 }
 
 }  // namespace
