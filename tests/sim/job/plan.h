@@ -32,6 +32,7 @@ struct Habits {
   Duration load_time{};      // Between the start of a step and its read.
   bool puts_back = false;    // Leaves the second of a step's items for its next step.
   bool reads_again = false;  // Its hot rows, a quarter of a step after a previewed tower.
+  bool even_batches = false;
 };
 
 // The shape of a job. The defaults suit scripted tests.
