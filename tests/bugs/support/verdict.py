@@ -47,3 +47,9 @@ def in_folder(main):
 def on_cluster(main):
     with paceline.local_cluster(1, replicas=1) as job:
         return bool(main(job, Path(tempfile.mkdtemp()), CONTROL))
+
+
+def on_patient_cluster(main):
+    """`on_cluster`, for a script in which no worker may be given up."""
+    with paceline.local_cluster(1, replicas=1, silent_timeout=60, idle_timeout=60) as job:
+        return bool(main(job, Path(tempfile.mkdtemp()), CONTROL))

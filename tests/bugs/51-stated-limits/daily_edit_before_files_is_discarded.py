@@ -1,0 +1,36 @@
+"""A daily script halves its weight in a named edit, and then trains the new files of a FilePass.
+On the second day the edit is discarded, with no error. The control has the day in the name.
+
+Promise: docs/pytorch.md, first lines: one process's result, or an error
+"""
+# Open: wrong answer.
+
+import os
+
+import torch
+
+import paceline
+import paceline.torch as pt
+
+import verdict
+
+
+def main(job, folder, control):
+    for day in range(2):
+        (file := folder / f"{day}.txt").write_text("".join(f"{day} {n}\n" for n in range(8)))
+        os.utime(file, (day, day))
+        model = torch.nn.Linear(1, 1, bias=False)
+        torch.nn.init.zeros_(model.weight)
+        with paceline.connect(job, "trainer") as worker:
+            optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
+            with optimizer.editing(f"decay {day}" if control else "decay"):
+                model.weight.data.mul_(0.5)
+            for _ in optimizer.steps(paceline.FilePass("logs", folder, 1)):
+                (-model.weight.sum()).backward()
+                optimizer.step()
+    weight = paceline.observe(job).read({"weight": None})["weight"].item()
+    print(f"PyTorch: 12; the job: {weight}")
+    return weight != 12
+
+
+verdict.conclude(verdict.on_patient_cluster, main)

@@ -1,0 +1,58 @@
+"""In a table with no header, `train` takes a column that was put in before the features for one
+that was added at the end. Every feature then loses its weights, with no error.
+
+With --header, `predict` scores a header that looks like ids, so each score is a line late.
+The control adds the column at the end, or has no header.
+Promise: docs/training.md: a file that could be read in two ways stops the run
+"""
+# Open: wrong answer.
+# Variants: --header
+
+import subprocess
+import sys
+
+import numpy as np
+
+import verdict
+
+USERS = np.arange(60)
+
+
+def features(row):
+    return f"u{row % 60},s{row % 7}"
+
+
+def main(job, folder, control):
+    def run(command, lines, may_refuse=False):
+        (folder / "data.csv").write_text("\n".join(lines) + "\n")
+        words = f"paceline {command} {folder}/data.csv --job {job}".split()
+        done = subprocess.run(words, stdout=subprocess.PIPE, text=True)
+        verdict.need(done.returncode in (0, 2 * may_refuse), command)
+        return None if done.returncode else done.stdout.split()
+
+    def wider(row):
+        return f"{features(row)},n{row % 11}" if control else f"n{row % 11},{features(row)}"
+
+    def rows(columns, count):
+        return [f"{int(row % 3 == 0)},{columns(row)}" for row in range(count)]
+
+    def gap(columns):
+        scores = np.array(run("predict", rows(columns, 60)), float)
+        return scores[USERS % 3 == 0].mean() - scores[USERS % 3 != 0].mean()
+
+    train = "train --workers 1 --batch 30 --holdout 0"
+    run(train, rows(features, 3000))
+    if "--header" in sys.argv:
+        header = [] if control else ["f1,f2"]
+        scores = run("predict", header + [features(row) for row in USERS], not control)
+        print("scores for 60 rows:", scores and len(scores))
+        return scores is not None and len(scores) != 60
+    before = gap(features)
+    if run(train, rows(wider, 30), not control) is None:
+        return False
+    after = gap(wider)
+    print(f"clicks scored {before:.2f} above the rest before the second day, and {after:.2f} after")
+    return after < before / 2
+
+
+verdict.conclude(verdict.on_patient_cluster, main)
