@@ -115,11 +115,43 @@ TEST_F(Meetings, TwoAreAtAStandoffOnlyIfBothStay) {
   Wait("a", 1, "x").set_stays(true);
   Wait("b", 1, "y");
   Commit();
-  EXPECT_EQ(DescribeStandoff(state(), Worker("a")), "");
+  EXPECT_EQ(DescribeStandoff(state(), Worker("a"), IsSeated), "");
   Wait("b", 1, "y").set_stays(true);
   Commit();
-  EXPECT_EQ(DescribeStandoff(state(), Worker("a")),
+  EXPECT_EQ(DescribeStandoff(state(), Worker("a"), IsSeated),
             "this worker waits for b at 'x', while b waits for it at 'y'");
+  EXPECT_EQ(DescribeStandoff(state(), Worker("a"), [](const auto&) { return false; }), "");
+}
+
+TEST_F(Meetings, AWorkerIsNotForgottenUntilItsBarriersHaveGivenItUp) {
+  Genesis(3).set_departed_kept(0);
+  for (const char* name : {"a", "b"}) Join(name);
+  Commit();
+  Wait("a", 0);
+  Depart("a", "silent");
+  Commit();
+  Wait("b", 1);
+  Commit();
+  Commit();
+  EXPECT_EQ(StageOf("b"), Seat::SHUT);
+  ASSERT_NE(ledger_.FindWorker("a"), nullptr);
+  Change("a").set_presence(pb::Attendance::GONE);
+  Commit();
+  EXPECT_EQ(ledger_.FindWorker("a"), nullptr);
+}
+
+TEST_F(Meetings, AWorkerWithSeatsCanBeEvictedThoughItIsNoMember) {
+  Begin(3, {"a"});
+  Wait("a", 0);
+  Depart("a");
+  Commit();
+  EXPECT_FALSE(WasDeclaredDead(Worker("a")));
+  Command().set_evict("a");
+  Commit();
+  EXPECT_TRUE(WasDeclaredDead(Worker("a")));
+  Join("a").set_session(Worker("a").session());
+  Commit();
+  EXPECT_FALSE(WasDeclaredDead(Worker("a")));
 }
 
 TEST_F(Meetings, AStopThatCountsAsTheLastOneReachesThoseThatHaveJoinedSince) {

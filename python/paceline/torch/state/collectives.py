@@ -3,6 +3,7 @@
 The job then refuses a meeting's wait for that rank, if the rank waits for the same worker.
 """
 
+import secrets
 import sys
 import threading
 import time
@@ -17,7 +18,8 @@ import paceline
 from paceline import _seats
 from paceline._errors import Error
 
-_BARRIER = _seats.PREFIX + "collectives of torch.distributed"
+# Each launch counts its own collectives, so it has a barrier of its own.
+_barriers: "weakref.WeakKeyDictionary[paceline.Worker, str]" = weakref.WeakKeyDictionary()
 _SECONDS_BETWEEN_LOOKS = 0.5
 _WORDS = ("barrier", "reduce", "gather", "scatter", "broadcast", "all_to_all")
 
@@ -35,12 +37,13 @@ def count_of(group: Any) -> int:
 
 def show(worker: paceline.Worker) -> None:
     """How many this rank has begun."""
-    if has_peers():
-        _seats.take(worker, _BARRIER, count_of(dist.group.WORLD))
+    if has_peers() and worker in _barriers:
+        _seats.take(worker, _barriers[worker], count_of(dist.group.WORLD))
 
 
 def hide(worker: paceline.Worker) -> None:
-    _seats.leave(worker, _BARRIER)
+    if worker in _barriers:
+        _seats.leave(worker, _barriers[worker])
 
 
 def watch(worker: paceline.Worker, on_block: Callable[[], bool]) -> None:
@@ -48,7 +51,12 @@ def watch(worker: paceline.Worker, on_block: Callable[[], bool]) -> None:
 
     That is called while the thread is blocked, and gives False if the rank may yet move by itself.
     """
-    if has_peers():
+    if not has_peers():
+        return
+    c10d: Any = dist.distributed_c10d
+    with suppress(RuntimeError):  # The store's process has died, so no collective can follow.
+        launch = c10d._get_default_store().compare_set("paceline.launch", "", secrets.token_hex(4))
+        _barriers[worker] = f"{_seats.PREFIX}collectives of torch.distributed {launch.decode()}"
         given = weakref.ref(worker), weakref.WeakMethod(on_block), threading.get_ident()
         threading.Thread(target=_Watch(*given).run, name="paceline", daemon=True).start()
 
@@ -74,7 +82,7 @@ class _Watch:
             return False
         before, self._blocked_in = self._blocked_in, self._collective()
         if before is not None and before == self._blocked_in and on_block():
-            _seats.take(worker, _BARRIER, before, stays=True)
+            _seats.take(worker, _barriers[worker], before, stays=True)
             self._is_shown = True
         elif self._is_shown:
             hide(worker)

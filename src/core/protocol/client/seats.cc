@@ -85,6 +85,10 @@ void Seats::Advance(uint64_t settled) {
   }
 }
 
+bool Seats::IsHeldBack() const {
+  return std::ranges::any_of(moves_, [](const Move& move) { return move.seat.waits(); });
+}
+
 void Seats::Make(Move move) {
   auto& seats = *own_.mutable_seats();
   pb::Seat& seat = move.seat;

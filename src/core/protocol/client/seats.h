@@ -26,6 +26,8 @@ class Seats {
   // The worker no longer blocks at that barrier, though its seat may yet open.
   void StopStaying(std::string_view barrier);
   void Advance(uint64_t settled);
+  // Whether it wants to wait at a barrier to which it has yet to move.
+  bool IsHeldBack() const;
 
   // Takes the seats' stages from the worker's record.
   void Follow(const pb::Attendance& recorded);

@@ -7,27 +7,27 @@
 #include "core/protocol/ledger/meetings.h"
 
 namespace paceline {
-namespace {
-
-// A rollback ends every membership, and says nothing of a worker's health.
-bool IsDead(const pb::WorkerRecord& record) {
-  return record.state() == pb::WorkerRecord::DEAD && !record.rolled_back();
-}
-
-}  // namespace
 
 void Usher::Review() {
   std::vector<std::pair<const pb::WorkerRecord*, Client*>> seated;
   absl::flat_hash_map<Peer, Death> deaths;
+  absl::flat_hash_map<Peer, Stay> stays;
   for (const pb::WorkerRecord& record : ledger_.state().workers()) {
     if (record.attendance().seats().empty()) continue;
     // The silence of one that has yet to find this coordinator counts from now.
     Client* client = IsSeated(record) ? &clients_.Of(record) : clients_.Find(record.session());
     if (client == nullptr) continue;
     seated.emplace_back(&record, client);
-    if (IsDead(record) && client->beat.sequence() > 0) deaths[client->peer] = FollowDeath(*client);
+    if (std::ranges::any_of(record.attendance().seats(), IsStaying)) {
+      const Stay now{record.attendance().sequence(), clients_.hearing().listened()};
+      const Stay known = stays_[client->peer];
+      stays[client->peer] = known.sequence == now.sequence ? known : now;
+    }
+    if (WasDeclaredDead(record) && client->beat.sequence() > 0)
+      deaths[client->peer] = FollowDeath(*client);
   }
   deaths_ = std::move(deaths);
+  stays_ = std::move(stays);
   for (const auto& [record, client] : seated) {
     const pb::Attendance::Presence verdict = Judge(*record, *client);
     if (std::exchange(client->presence, verdict) != verdict) clients_.Recount(*client);
@@ -67,8 +67,15 @@ void Usher::FillView(const Client& client, pb::View::Fleet& fleet) const {
   if (record == nullptr) {
     return fleet.set_forgotten(std::ranges::any_of(beat.attendance().seats(), IsWaiting));
   }
-  if (record->session() != client.peer) return;
-  fleet.set_standoff(DescribeStandoff(ledger_.state(), *record));
+  const auto stay = stays_.find(client.peer);
+  if (record->session() != client.peer || stay == stays_.end()) return;
+  if (stay->second.sequence != record->attendance().sequence()) return;
+  const auto is_current = [&](const pb::WorkerRecord& other) {
+    const Client* its = clients_.Find(other.session());
+    return its != nullptr && !its->hung_up && its->listened > stay->second.since &&
+           its->beat.worker().attendance().sequence() == other.attendance().sequence();
+  };
+  fleet.set_standoff(DescribeStandoff(ledger_.state(), *record, is_current));
   if (!fleet.standoff().empty()) fleet.set_standoff_at(record->attendance().sequence());
 }
 

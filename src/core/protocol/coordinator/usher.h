@@ -24,12 +24,18 @@ class Usher {
     bool went_on = false;  // Its own code has since left that task, so it does not hang there.
   };
 
+  struct Stay {
+    uint64_t sequence = 0;  // Of the worker's attendance.
+    Duration since{};       // By the hearing's clock.
+  };
+
   Death FollowDeath(const Client& client) const;
   pb::Attendance::Presence Judge(const pb::WorkerRecord& record, const Client& client) const;
 
   const Ledger& ledger_;
   ClientRoster& clients_;
   absl::flat_hash_map<Peer, Death> deaths_;
+  absl::flat_hash_map<Peer, Stay> stays_;
 };
 
 }  // namespace paceline

@@ -7,6 +7,7 @@
 #include <fmt/core.h>
 
 #include "core/protocol/ledger/ledger.h"
+#include "core/protocol/ledger/meetings.h"
 
 namespace paceline {
 
@@ -37,6 +38,7 @@ void Ledger::StopAwaiting(MemberId id, std::string_view why) {
   worker.clear_awaited();
   awaited_.erase(member);
   if (why.empty()) return;
+  GiveUp(worker);
   Note("death", fmt::format("{} is no longer awaited to rejoin: {}", worker.name(), why));
 }
 

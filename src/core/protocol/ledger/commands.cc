@@ -6,6 +6,7 @@
 #include "core/protocol/ledger/describe.h"
 #include "core/protocol/ledger/fault.h"
 #include "core/protocol/ledger/ledger.h"
+#include "core/protocol/ledger/meetings.h"
 #include "core/protocol/ledger/pins.h"
 #include "core/protocol/ledger/rules.h"
 #include "core/protocol/ledger/settings.h"
@@ -90,7 +91,11 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
     case pb::Command::kEvict: {
       const pb::WorkerRecord* worker = FindWorker(command.evict());
       if (worker == nullptr || !HasPlace(*worker)) {
-        Refuse(fmt::format("no live worker is named '{}'", command.evict()));
+        if (worker == nullptr || !IsSeated(*worker)) {
+          throw InvalidArgument(fmt::format("no live worker is named '{}'", command.evict()));
+        }
+        GiveUp(*state_.mutable_workers(workers_by_name_.at(command.evict())));
+        return note("death", "evicted " + command.evict());
       }
       return Expel(worker->member(), "evicted by " + command.author());
     }

@@ -11,6 +11,7 @@
 #include "core/protocol/ledger/ended_members.h"
 #include "core/protocol/ledger/known_files.h"
 #include "core/protocol/ledger/ledger.h"
+#include "core/protocol/ledger/meetings.h"
 #include "core/protocol/ledger/named_files.h"
 #include "core/protocol/ledger/settings.h"
 
@@ -80,6 +81,7 @@ void Ledger::ForgetWorkers(size_t kept, RoundEffect& effect) {
   std::vector<int> others;
   for (int place = 0; place < state_.workers_size(); ++place) {
     const pb::WorkerRecord& worker = state_.workers(place);
+    if (IsSeated(worker)) continue;
     if (!HasPlace(worker)) (IsPasserBy(worker) ? passers_by : others).push_back(place);
   }
   std::vector<int> forgotten;

@@ -149,6 +149,16 @@ bool IsSeated(const pb::WorkerRecord& worker) {
   return !worker.attendance().seats().empty() && !IsGone(worker);
 }
 
+void GiveUp(pb::WorkerRecord& worker) {
+  if (IsSeated(worker)) worker.mutable_attendance()->set_given_up_as(worker.member());
+}
+
+// A rollback ends every membership, and says nothing of a worker's health.
+bool WasDeclaredDead(const pb::WorkerRecord& worker) {
+  return (worker.state() == pb::WorkerRecord::DEAD && !worker.rolled_back()) ||
+         worker.attendance().given_up_as() == worker.member();
+}
+
 void MoveSeats(pb::LedgerState& state, pb::WorkerRecord& worker, pb::Attendance moved) {
   for (Seat& seat : *moved.mutable_seats()) {
     const Seat* before = FindSeat(worker.attendance(), seat.barrier());
@@ -161,6 +171,7 @@ void MoveSeats(pb::LedgerState& state, pb::WorkerRecord& worker, pb::Attendance 
       if (other.stage() == Seat::OPEN && other.number() == before->number()) other.set_spent(true);
     });
   }
+  moved.set_given_up_as(worker.attendance().given_up_as());
   *worker.mutable_attendance() = std::move(moved);
 }
 
@@ -193,14 +204,15 @@ std::string DescribeMeetings(const pb::LedgerState& state) {
   return "";
 }
 
-std::string DescribeStandoff(const pb::LedgerState& state, const pb::WorkerRecord& worker) {
+std::string DescribeStandoff(const pb::LedgerState& state, const pb::WorkerRecord& worker,
+                             const std::function<bool(const pb::WorkerRecord&)>& is_current) {
   const auto& seats = worker.attendance().seats();
   if (IsGone(worker) || std::ranges::none_of(seats, IsStaying)) return "";
   for (const pb::WorkerRecord& other : state.workers()) {
     if (&other == &worker || IsGone(other)) continue;
     const Seat* own = SeatAwaiting(worker, other);
     const Seat* its = own == nullptr ? nullptr : SeatAwaiting(other, worker);
-    if (its == nullptr) continue;
+    if (its == nullptr || !is_current(other)) continue;
     return fmt::format("this worker waits for {0} at '{1}', while {0} waits for it at '{2}'",
                        other.name(), own->barrier(), its->barrier());
   }

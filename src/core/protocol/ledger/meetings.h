@@ -3,6 +3,7 @@
 // open until its own worker moves it. See journal/meetings.md.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -26,6 +27,9 @@ const pb::Seat* FindSeat(const pb::Attendance& attendance, std::string_view barr
 bool HasSeatThatIs(pb::Seat::Stage stage, const pb::Attendance& attendance);
 // Whether some barrier may wait for it.
 bool IsSeated(const pb::WorkerRecord& worker);
+// From now on its barriers treat it as declared dead, whatever has ended its membership.
+void GiveUp(pb::WorkerRecord& worker);
+bool WasDeclaredDead(const pb::WorkerRecord& worker);
 
 // `worker` is one of the state's.
 void MoveSeats(pb::LedgerState& state, pb::WorkerRecord& worker, pb::Attendance moved);
@@ -35,6 +39,8 @@ void OpenSeats(pb::LedgerState& state, bool in_lockstep);
 // Such as "w3 to reach barrier 2 of 'epochs'"; empty if nobody waits at one.
 std::string DescribeMeetings(const pb::LedgerState& state);
 // Why that worker would stay at a barrier for ever; empty unless it and another await each other.
-std::string DescribeStandoff(const pb::LedgerState& state, const pb::WorkerRecord& worker);
+// A seat outlasts its process for a while, so the caller says whose seats are sure to be current.
+std::string DescribeStandoff(const pb::LedgerState& state, const pb::WorkerRecord& worker,
+                             const std::function<bool(const pb::WorkerRecord&)>& is_current);
 
 }  // namespace paceline
