@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 import paceline
+from paceline import _seats
 from paceline._conditions import Condition, Conflict, assign_if
 
 SIZE = 2**19 + 777  # Several pages on each shard.
@@ -113,5 +114,5 @@ def test_the_adapters_barrier_does_not_take_a_worker_off_the_scripts():
         other.barrier("script", 1)
         with pytest.raises(paceline.Unavailable):
             first.barrier("paceline.loops", 2, timeout=1)
-        other.barrier("paceline.", 0)
+        _seats.leave(other, "paceline.loops")
         first.barrier("paceline.loops", 2)
