@@ -44,7 +44,7 @@ class Worker:
     """A member of a job. One thread at a time may use it."""
 
     def __init__(self, job: str, name: str | None, host_group: str, timeout: float | None) -> None:
-        self.job, self.host_group, self._is_named = job, host_group, name is not None
+        self.job, self.host_group = job, host_group
         encoded = None if name is None else _convert.text("a worker's name", name)
         group = _convert.text("host_group", host_group)
         self._handle = _native.Handle(

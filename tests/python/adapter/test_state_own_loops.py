@@ -1,69 +1,44 @@
-"""In epochs(), a restart passes over the loops over its own batches that it has been through."""
-
-import contextlib
+"""A restart in epochs() may come to other loops than before, and loses none of their batches."""
 
 import pytest
 import torch
-from loop_support import BATCHES, assert_job_has, loop, loss_of, wrap
 
 import paceline
+import paceline.torch as pt
 
 
 class CrashError(Exception):
     pass
 
 
-def launch(job, crashes_at=None, name="w", limit=None, **options):
-    """With no job, it is plain PyTorch."""
-
-    def point(place):
-        if (epoch, place) == (1, crashes_at):
-            raise CrashError
-
-    state = {"steps": 0}
-    with paceline.connect(job, name) if job else contextlib.nullcontext() as worker:
-        model, optimizer = wrap(worker, **options)
-        scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
-        for epoch in optimizer.epochs("run", 3, state) if job else range(3):
-            for count, ids in enumerate(loop(optimizer, BATCHES, scheduler=scheduler), 1):
-                optimizer.zero_grad()
-                loss_of(model, ids).backward()
-                optimizer.step()
-                scheduler.step()
-                state["steps"] += 1
-                if count == limit:
-                    break
-            point("trained")
-            with optimizer.editing(f"decay {epoch}") if job else torch.no_grad():
-                model.top.weight.data.mul_(0.5)
-                point("edit")
-            point("edited")
-    return model, state
+def launch(job, shards, crashes=False, scores_first=False):
+    """Every loop has the same batches, which stand for other data in each shard."""
+    model, scored = torch.nn.ParameterList([torch.zeros(3)]), []
+    with paceline.connect(job, "w") as worker:
+        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker, rank=0)
+        for _ in optimizer.epochs("run", 1):
+            for batch in optimizer.steps(range(2)) if scores_first else ():
+                scored.append(batch)
+                optimizer.skip()
+            for shard in shards:
+                for _ in optimizer.steps(range(2)):
+                    (-model[0][shard]).backward()
+                    optimizer.step()
+            if crashes:
+                raise CrashError
+    return scored
 
 
-@pytest.mark.parametrize(
-    ("place", "options"),
-    [
-        ("trained", {}),
-        ("trained", {"name": None}),
-        ("edit", {"name": None, "rank": 0}),
-        ("edited", {}),
-        ("edit", {"limit": 3}),
-        ("edited", {"limit": 3}),
-    ],
-)
-def test_a_crash_after_the_loop_changes_nothing(job, place, options):
+@pytest.mark.parametrize("shards", [[2], [2, 0, 1]], ids=["resumed", "shuffled"])
+def test_a_restart_trains_the_shard_that_was_left(job, shards):
     with pytest.raises(CrashError):
-        launch(job, place, **options)
-    model, state = launch(None, **options)
-    assert launch(job, **options)[1] == state
-    assert_job_has(job, model)
+        launch(job, [0, 1], crashes=True)
+    launch(job, shards)
+    with paceline.observe(job) as observer:
+        assert observer.read({"0": None})["0"][2] == 2
 
 
-def test_a_stranger_does_not_train_on_top_of_the_epochs_edit(job):
+def test_a_restart_may_score_before_it_trains(job):
     with pytest.raises(CrashError):
-        launch(job, "edited")
-    with pytest.raises(paceline.InvalidArgument, match="on top of"):
-        launch(job, name="another")
-    launch(job)
-    assert_job_has(job, launch(None)[0])
+        launch(job, [0], crashes=True)
+    assert launch(job, [1], scores_first=True) == [0, 1]

@@ -79,8 +79,7 @@ def _check_items(program, rounds):
     assert not (lost := wanted - set(counts)), f"never saved, as (epoch, item): {sorted(lost)}"
     assert not (extra := set(counts) - wanted), f"saved after the stop: {sorted(extra)}"
     twice = sorted(key for key, count in counts.items() if count > 1)
-    may_repeat = program.may_repeat and not program.is_killed_between_loops
-    assert may_repeat or not twice, f"saved twice, as (epoch, item): {twice}"
+    assert program.may_repeat or not twice, f"saved twice, as (epoch, item): {twice}"
 
 
 def _check_order_of_epochs(program, rounds):

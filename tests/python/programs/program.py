@@ -104,11 +104,6 @@ class Program:
         return self.source == "own" and self.fault in ("kill", "kill_all", "rollback", "breach")
 
     @property
-    def is_killed_between_loops(self):
-        """Then epochs() passes over the batches that it has been through."""
-        return self.in_epochs and self.place is not None and self.fault in ("kill", "kill_all")
-
-    @property
     def may_drift(self):
         """With batches of their own, workers can be in different epochs, or go back to one."""
         if self.is_shared or self.is_undisturbed:
@@ -170,6 +165,9 @@ def consistent(it):
         it = replace(it, frozen=False)
     if not it.in_epochs or it.fault not in (None, "slow"):  # Nobody stands in for a dead rank 0.
         it = replace(it, one_validates=False)
+    if it.may_repeat and it.edit and it.mode == "lockstep":
+        # A restart after an edit trains the epoch again on top of it. The audit has no such order.
+        it = replace(it, edit=None) if it.fault == "rollback" else replace(it, place="batch")
     if it.fault in (None, "slow", "breach") or (it.place in ("edit", "edited") and not it.edit):
         it = replace(it, place=None)
     if not it.schedule_is_by_step or it.may_repeat:

@@ -57,7 +57,6 @@ class Loop(Iterator[Any]):
             try:
                 self._give_back()
                 self._rig.scaler.reset()
-                self._note_own_batches()
             finally:
                 self.schedule.close()
                 self._rig.course.note_loop_closed()
@@ -92,8 +91,9 @@ class Loop(Iterator[Any]):
 
     def _finish(self) -> None:
         worker, is_own = self._rig.worker, self.source.name is None
-        self._note_own_batches()
-        self._rig.course.save_own_loops(self.source.timeout)
+        if is_own:
+            batches = self.source.batches_used()
+            self._rig.course.note_own_batches(batches, self._rig.workers, self.source.timeout)
         self._rig.course.await_others_batches(self.source.timeout)
         if not worker.stopped:
             is_replay = worker.came_late and not (is_own or self._rig.course.is_in_epoch)
@@ -104,11 +104,7 @@ class Loop(Iterator[Any]):
         self.is_finished = True
 
     def _most_own_batches(self) -> int:
-        return self._rig.course.most_own_batches(self.source.timeout)
-
-    def _note_own_batches(self) -> None:
-        if self.source.name is None:
-            self._rig.course.note_own_batches(self.source.batches_used())
+        return self._rig.course.most_own_batches(self._rig.workers, self.source.timeout)
 
     def _check(self) -> None:
         self.schedule.require_untouched()

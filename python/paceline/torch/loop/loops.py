@@ -48,8 +48,6 @@ class Loops:
         rig.follow_groups()
         source = Source(rig.worker, plan, self._foresight)
         rig.course.begin_loop(source.name, plan.timeout, source.is_over_files, rig.workers)
-        if source.name is None:
-            source.trained_earlier = rig.course.recall_own_loop(rig.workers, plan.timeout)
         with rig.mirror.blaming_rollback():
             rig.groups.require_tables(stored := rig.worker.tables(timeout=plan.timeout))
         schedule = self._schedule(plan, source, stored)

@@ -65,7 +65,6 @@ class Source:
         self._worker, self._foresight = worker, foresight
         self._plan, self.timeout = plan, plan.timeout
         self.recount = plan.recount
-        self.trained_earlier: int | None = None  # Its batches, if a restart passes over them.
         self.micro_batches, self.per_step = (
             plan.micro_batches,
             plan.micro_batches or plan.accumulate,
@@ -98,7 +97,7 @@ class Source:
 
     def next_step(self) -> tuple[paceline.Step, Iterator[Drawn]] | None:
         """Waits at the gate. None once every batch is saved, or the job is stopped."""
-        if self.trained_earlier is not None or (begun := next(self._loop, None)) is None:
+        if (begun := next(self._loop, None)) is None:
             return None
         step, parts = begun
         drawn = self._own(parts) if self._pass is None else self._of_pass(parts)
@@ -136,7 +135,7 @@ class Source:
     def batches_used(self) -> int:
         """Of the script's own: by the steps that are saved or may yet be, and the one in hand."""
         assert isinstance(self._loop, BatchLoop)
-        return self.trained_earlier or self._loop.batches_used()
+        return self._loop.batches_used()
 
     def _own(self, parts: Iterable[Any]) -> Iterator[Drawn]:
         """None is drawn early, since an iterator may reuse its buffer or be asked for its place."""

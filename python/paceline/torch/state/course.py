@@ -157,25 +157,16 @@ class Course:
                 self._progress.begin_loop(data, workers)
                 self._editor.count_from(data)
 
-    def recall_own_loop(self, workers: int, timeout: float | None) -> int | None:
-        """The number of its batches, if an earlier launch has been through the one that begins."""
-        with self._records.within(timeout):
-            return None if self._epochs is None else self._epochs.own_loops.recall(workers)
+    def note_own_batches(self, batches: int, workers: int, timeout: float | None) -> None:
+        """A loop over them has run out, after so many."""
+        if self._epochs is not None and self._progress.has_gradient:
+            with self._records.within(timeout):
+                self._epochs.own_loops.note_end(batches, workers)
 
-    def note_own_batches(self, batches: int) -> None:
-        """A loop over them is left or has ended, after so many."""
-        if self._epochs is not None:
-            self._epochs.own_loops.note_end(batches)
-
-    def most_own_batches(self, timeout: float | None) -> int:
+    def most_own_batches(self, workers: int, timeout: float | None) -> int:
         """That any rank has had in the loop that ends, or 0 if that is not known."""
         with self._records.within(timeout):
-            return 0 if self._epochs is None else self._epochs.own_loops.most_batches()
-
-    def save_own_loops(self, timeout: float | None) -> None:
-        if self._epochs is not None:
-            with self._records.within(timeout):
-                self._epochs.own_loops.write()
+            return 0 if self._epochs is None else self._epochs.own_loops.most_batches(workers)
 
     def begin_step(self) -> None:
         """The step is open, so it is dropped if the start is withdrawn after this."""
@@ -208,7 +199,6 @@ class Course:
         self._progress.note_gradient()
         if self._epochs is not None:
             self._epochs.require_same_rates()
-            self._epochs.own_loops.note_gradient()
 
     def note_push(self, clock: int | None) -> None:
         """None once a loop has said that its steps are undone."""

@@ -33,7 +33,7 @@ class Epochs:
         self.is_of_earlier_release = False  # That has finished the epochs before this one.
         self.attendance = Attendance(records, name, rank, self.is_behind)
         self.owners = 0  # The ranks that have batches of their own in this epoch.
-        self.own_loops = OwnLoops(records, name, rank, state, self.is_behind)
+        self.own_loops = OwnLoops(records, name, rank)
         self._was_under_way = False  # Its first loop had begun when this script came.
         self._loops = self._edits = 0  # That the script has come to in this epoch.
         self._due: dict[str, int] = {}  # Its edits that came before this script, and their loops.
@@ -129,8 +129,7 @@ class Epochs:
             is_by_loop = self._loops and rates == self._rates_after_loop
             self._propose(proposal, more | {_FIRST_RATES: b"" if is_by_loop else rates})
         self._loops, self._at_loop = self._loops + 1, self._state.own_values()
-        later_edit = next((it for it, at in self._due.items() if at >= self._loops), None)
-        self.own_loops.come_to(self.epoch, self._loops, later_edit, self._at_loop)
+        self.own_loops.come_to(self.epoch, self._loops)
 
     def note_loop_closed(self) -> None:
         self._has_other_rates = False
@@ -191,7 +190,6 @@ class Epochs:
         return self._state.changes()
 
     def propose_for_edit(self) -> None:
-        self.own_loops.write()
         self._propose(self._for_edit(), {})
 
     def enter_edit(self, edit: str, is_in_weights: bool) -> None:
