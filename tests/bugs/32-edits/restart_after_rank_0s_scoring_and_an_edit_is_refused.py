@@ -8,7 +8,6 @@ Cause: python/paceline/torch/state/epochs.py:Epochs._loops counts loops that onl
   differ. edit_atoms() saves rank 1's count, and _require_edits() compares rank 0's with that.
 """
 
-# Open: refusal of a valid script.
 import os
 import signal
 

@@ -149,7 +149,8 @@ class Course:
                 if pass_name is None:
                     self._meeting.await_fleet(workers)
                 self._mirror.freshen()
-                self._epochs.begin_loop(self._mirror.pin or self._records.snapshot())
+                version = self._mirror.pin or self._records.snapshot()
+                self._epochs.begin_loop(version, self._progress.may_only_score(data))
             if self._epochs is None:
                 loop = None if pass_name is None else f"pass {pass_name}"
                 self._editor.sequels.begin(loop, lambda: self._editor.is_finished(data))
@@ -196,6 +197,8 @@ class Course:
             del self._endings[name]
 
     def note_gradient(self) -> None:
+        if self._epochs is not None:
+            self._epochs.require_edits_before_loop()
         self._progress.note_gradient()
         if self._epochs is not None:
             self._epochs.require_same_rates()

@@ -93,6 +93,13 @@ class Epochs:
         """Whether some worker has had a gradient in that loop of this epoch."""
         return bool(self._records.get(self._loop_record(loop)) == self.epoch)
 
+    def note_scored(self, loop: int) -> None:
+        """This worker has skipped every batch of such a loop."""
+        self._records.put(f"scoring in {self._loop_record(loop)}", self.epoch)
+
+    def is_scored(self, loop: int) -> bool:
+        return bool(self._records.get(f"scoring in {self._loop_record(loop)}") == self.epoch)
+
     def begin_next(self) -> None:
         self.epoch, self._loops, self._edits, self._due = self.load(), 0, 0, {}
         self.owners, self._was_under_way = 0, False
@@ -113,16 +120,17 @@ class Epochs:
             "end of an epoch, and decide from the state of epochs()"
         )
 
-    def begin_loop(self, version: Reader) -> None:
+    def begin_loop(self, version: Reader, may_only_score: bool) -> None:
         """Saves the state without waiting, for a restart that will see only later weights.
 
         `version` is the one that the script has judged.
         """
-        self._require_edits(self._loops)
+        if not may_only_score:
+            self._require_edits(self._loops)
         proposal, self._has_other_rates = self._for_loop(), False
         if (saved := proposal.entries_in(version)).pop(_JUDGED, None) is not None:
             self._state.load(self._state.agreed | saved)
-        elif not self._records.worker.stopped:
+        elif not (self._records.worker.stopped or self._edits_due(self._loops)):
             more = {} if self._rank else {_JUDGED: b""}
             rates = self._state.changes().get(RATES + "rates", b"")
             # A loop may rightly leave ranks at different places of a schedule.
@@ -134,6 +142,10 @@ class Epochs:
     def note_loop_closed(self) -> None:
         self._has_other_rates = False
         self._rates_after_loop = encode(self._state.rates.saved()["rates"])
+
+    def require_edits_before_loop(self) -> None:
+        """At a gradient. The worker that made an edit may not have had this one's scoring loops."""
+        self._require_edits(self._loops - 1)
 
     def require_same_rates(self) -> None:
         if self._has_other_rates:
@@ -227,9 +239,12 @@ class Epochs:
                 return
             yield found["edit"], found["loops"]
 
+    def _edits_due(self, loops: float) -> list[str]:
+        return [it for it, at in self._due.items() if at <= loops]
+
     def _require_edits(self, loops: float) -> None:
         """A restart judges edited weights, so it may leave an edit out, and what goes with that."""
-        if (missed := [it for it, at in self._due.items() if at <= loops]) and not self.is_behind():
+        if (missed := self._edits_due(loops)) and not self.is_behind():
             raise InvalidArgument(
                 f"the job has made editing({missed[0]!r}) in this epoch, and this script has gone "
                 "past it. Come to it on every worker whatever the weights are, and put the `if` "

@@ -58,6 +58,14 @@ class Meeting:
 
         self._wait(self._barrier(), self.place.number(stage), terms)
 
+    def await_judges(self, is_needless: Callable[[], bool]) -> None:
+        """Until nobody may be scoring at this place. No edit is made meanwhile."""
+        terms: dict[str, object] = {"takes_clock": True, "rank": self._counts_as()}
+        try:
+            self._wait(self._barrier(), self.place.number(Stage.AT_EDIT), terms.copy, is_needless)
+        finally:
+            self.announce(Stage.JUDGING)
+
     def await_fleet(self, workers: int) -> None:
         """Before own batches in an epoch. Those of a worker that came later would be left out."""
         assert self.epochs is not None

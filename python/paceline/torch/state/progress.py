@@ -6,6 +6,7 @@ from typing import NamedTuple
 from paceline._errors import InvalidArgument
 from paceline.torch.model.mirror import Mirror
 from paceline.torch.state.edits import Gap
+from paceline.torch.state.epochs import Epochs
 from paceline.torch.state.meeting import Meeting
 from paceline.torch.state.place import MOST_LOOPS, Place, Stage
 from paceline.torch.state.records import Claim, Records
@@ -71,13 +72,17 @@ class Progress:
         goes_back = worker._bookmark.is_used and worker.rolled_back_at > self._records.since
         return self.is_open and data == self._data and (data.name is not None or goes_back)
 
+    def may_only_score(self, data: Data) -> bool:
+        """Whether a rank may be alone in the loop that it is about to begin."""
+        return bool(self.epoch and data.name is None and self._meeting.place.loops)
+
     def begin_loop(self, data: Data, workers: int) -> None:
         if self.epoch is not None and data.name is not None and not data.is_over_files:
             self._allow_finished(data.name, self.epoch)
         if data.name is None and not self.has_own_batches:
             self.edit_under_way.await_release()
         self._workers = workers
-        if self.epoch and data.name is None and self._meeting.place.loops:
+        if self.may_only_score(data):
             self._scoring += 1
             self._meeting.announce(Stage.JUDGING)
         else:
@@ -114,12 +119,22 @@ class Progress:
         if meeting.epochs is None or data is None or data.name is not None:
             return
         if self._scoring:
-            if self.steps and not meeting.epochs.is_trained(meeting.place.loops + self._scoring):
+            if self._is_for_scoring(meeting.epochs):
                 return
             self._count_loops(self._scoring, data)
         # If it has only scored, others that wait for it elsewhere have no part in this loop.
         with suppress(*[InvalidArgument] * bool(self.steps and not self.has_gradient)):
             meeting.await_others(Stage.RAN_OUT)
+
+    def _is_for_scoring(self, epochs: Epochs) -> bool:
+        """Of a loop that ends with no gradient. A rank with no batches hears it from the others."""
+        meeting, loop = self._meeting, self._meeting.place.loops + self._scoring
+        if self._workers > 1 and self.steps:
+            epochs.note_scored(loop)
+        elif self._workers > 1:
+            with suppress(InvalidArgument):  # They have scored, and wait for it elsewhere.
+                meeting.await_judges(lambda: epochs.is_scored(loop))
+        return not epochs.is_trained(loop) and (self.steps > 0 or epochs.is_scored(loop))
 
     def require_only_scored(self) -> None:
         """At an epoch's end, of the loops that this rank has not waited in."""

@@ -1,0 +1,10 @@
+# Rank 0's scoring between two loops unpairs them
+
+**Found by** an independent test of the adapter. The ranks train the second loop one after the other.
+
+**Cause.** A loop over own batches is known by its number, which counts the scoring loops before it.
+
+**Open.** No fix has been tried. Counting only loops that train is not enough: a rank that scores while the others train looks like one that has skipped every batch of their loop.
+Score over the loader itself there, without `steps()`.
+
+**Test.** `rank_0s_scoring_between_two_loops_unpairs_them.py` in tests/bugs.
