@@ -7,7 +7,6 @@ Cause: python/paceline/torch/state/progress.py:Progress.await_others_batches cou
   one that trains, and closes the gap in which the ranks that scored still are.
 """
 
-
 import torch
 
 import paceline

@@ -8,7 +8,6 @@ Cause: python/paceline/torch/state/own_loops.py:OwnLoops.write, at the end of th
   scores, records the left loop as ended.
 """
 
-
 import torch
 
 import paceline

@@ -9,7 +9,6 @@ Cause: python/paceline/torch/state/progress.py:Progress.note_left makes the mode
   and collectives.py:_Watch._collective sees only the default group.
 """
 
-# Open: hang.
 import os
 
 import torch

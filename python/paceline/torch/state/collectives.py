@@ -10,7 +10,7 @@ import time
 import weakref
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch.distributed as dist
 
@@ -61,6 +61,11 @@ def watch(worker: paceline.Worker, on_block: Callable[[], bool]) -> None:
         threading.Thread(target=_Watch(*given).run, name="paceline", daemon=True).start()
 
 
+class _Collective(NamedTuple):
+    number: int
+    is_of_default_group: bool  # Only those does a waiting rank count.
+
+
 class _Watch:
     def __init__(
         self,
@@ -69,7 +74,7 @@ class _Watch:
         thread: int,
     ) -> None:
         self._worker, self._on_block, self._thread = worker, on_block, thread
-        self._blocked_in: int | None = None
+        self._blocked_in: _Collective | None = None
         self._is_shown = False
 
     def run(self) -> None:
@@ -81,19 +86,22 @@ class _Watch:
         if (worker := self._worker()) is None or (on_block := self._on_block()) is None:
             return False
         before, self._blocked_in = self._blocked_in, self._collective()
-        if before is not None and before == self._blocked_in and on_block():
-            _seats.take(worker, _barriers[worker], before, stays=True)
+        if before and before == self._blocked_in and on_block() and before.is_of_default_group:
+            _seats.take(worker, _barriers[worker], before.number, stays=True)
             self._is_shown = True
         elif self._is_shown:
             hide(worker)
             self._is_shown = False
         return True
 
-    def _collective(self) -> int | None:
-        """The number of the one among all ranks that the thread is in."""
+    def _collective(self) -> _Collective | None:
+        """The one that the thread is in."""
         frame, world = sys._current_frames().get(self._thread), dist.group.WORLD
         if frame is None or world is None or frame.f_globals is not vars(dist.distributed_c10d):
             return None
         if not any(word in frame.f_code.co_name for word in _WORDS):
             return None
-        return count_of(world) if frame.f_locals.get("group") in (None, world) else None
+        group = frame.f_locals.get("group") or world
+        if not isinstance(group, dist.ProcessGroup):  # This rank is no member of it.
+            return None
+        return _Collective(count_of(group), group == world)
