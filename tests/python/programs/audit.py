@@ -103,6 +103,12 @@ def last_push_time(folder):
     return path.stat().st_mtime if path.exists() else 0
 
 
+def saved_pushes(job, folder):
+    pushes = _pushes(folder)
+    with paceline.observe(job) as observer:
+        return {push.number for push, count in _counts(observer, pushes) if count}
+
+
 def offered_starts(folder):
     return sorted(set(_records(folder / "starts")))
 

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import torch
 
 import paceline
-from programs.audit import Audit, last_push_time
+from programs.audit import Audit, last_push_time, saved_pushes
 from programs.breaking import BreakingScript, WasRefused
 from programs.faults import Points
 from programs.model import OPERATORS_RATE
@@ -22,7 +22,7 @@ from programs.processes import FORK, die_with_parent
 from programs.script import Script
 from programs.stalls import Stalls
 
-# With no push. It is below start_timeout, so a wait that only that would end is a failure.
+# With no saved push. It is below start_timeout, so a wait that only that would end is a failure.
 HANG_SECONDS = 100
 _START_AGAIN = 75
 
@@ -69,7 +69,7 @@ class Fleet:
     def __init__(self, program, job, folder):
         self._program, self._job, self._folder = program, job, folder
         self._seeds, self._running = itertools.count(1), {}
-        self._stalls = Stalls()
+        self._stalls, self._saved = Stalls(), set()
 
     @property
     def has_struck(self):
@@ -94,7 +94,7 @@ class Fleet:
             if rank != late:
                 is_struck = program.fault and (program.fault == "slow" or not self.has_struck)
                 self._start(rank, is_victim=is_struck and rank == self._victim(late))
-        began = time.time()
+        began = counted_at = time.time()
         while self._running or late is not None:
             if late is not None and (self.has_struck or not self._running):
                 self._start(late)
@@ -106,6 +106,9 @@ class Fleet:
                 self._stalls.advance()
             if time.time() > max(began, last_push_time(self._folder)) + HANG_SECONDS:
                 self._fail_as_hung()
+            if time.time() > counted_at + HANG_SECONDS:
+                self._require_a_saved_push()
+                counted_at = time.time()
         paths = [self._folder / f"{epochs[0]}-{rank}.pt" for rank in range(program.workers)]
         return [torch.load(path) for path in paths]
 
@@ -141,6 +144,13 @@ class Fleet:
         for process in running.values():
             process.join()
         return list(running)
+
+    def _require_a_saved_push(self):
+        """Steps that are dropped for ever are a hang too."""
+        self._stalls.end()
+        before, self._saved = self._saved, saved_pushes(self._job, self._folder)
+        if self._saved == before:
+            self._fail_as_hung()
 
     def _fail_as_hung(self):
         for process in self._running.values():
