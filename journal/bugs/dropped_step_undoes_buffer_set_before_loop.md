@@ -8,4 +8,4 @@
 
 **What is left.** Running statistics from before a script's first loop are still lost with its first step.
 
-**Since 0.8.0.** Refused between loops, and right in an edit. The script has gone, and [a table](../adapter-bugs-state.md) names its test.
+**Since 0.8.0.** Refused between loops, and right in an edit. The script is back since 0.9.0, and [a table](../adapter-bugs-state.md) names its test.

@@ -8,4 +8,4 @@
 
 **Test.** `tests/bugs/17-schedules/exit_after_dropped_step_moves_schedule.py`.
 
-**In 0.8.0** the code above is gone, and so is the script. Right: how a script ends plays no part. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.
+**In 0.8.0** the code above is gone. The script is back since 0.9.0. Right: how a script ends plays no part. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.

@@ -8,4 +8,4 @@
 
 **Test.** `tests/bugs/17-schedules/first_step_overflow_overshoots_schedule.py`.
 
-**In 0.8.0** the code above is gone, and so is the script. Right: an overflowed step counts. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.
+**In 0.8.0** the code above is gone. The script is back since 0.9.0. Right: an overflowed step counts. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.

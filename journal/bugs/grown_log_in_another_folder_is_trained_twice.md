@@ -2,4 +2,4 @@
 
 See [delaycompress_trains_whole_log_twice.md](delaycompress_trains_whole_log_twice.md).
 
-**Since 0.8.0** [a file is the hash of its bytes](../file-identity.md), which says what took this script's place. Outside the contract, and trained again.
+**Since 0.8.0** [a file is the hash of its bytes](../file-identity.md). The script is open. Outside the contract, and trained again.

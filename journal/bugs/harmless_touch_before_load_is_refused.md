@@ -12,4 +12,4 @@
 
 **Test.** The script of this name, and `test_names_shapes_and_moves_are_no_use`.
 
-**Since 0.8.0.** Right to score, since a load stays in its process. Refused to train on. The script has gone, and [a table](../adapter-bugs-state.md) names its test.
+**Since 0.8.0.** Right to score, since a load stays in its process. Refused to train on. The script is back since 0.9.0, and [a table](../adapter-bugs-state.md) names its test.

@@ -13,4 +13,4 @@ A comparison with DDP on random passes then showed another gap: a rank with one 
 
 **Tests:** `tests/bugs/17-schedules/idle_rank_misses_overflow.py`, and `tests/python/test_torch_overflow.py`.
 
-**In 0.8.0** the code above is gone, and so is the script. Right: an overflowed step counts. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.
+**In 0.8.0** the code above is gone. The script is back since 0.9.0. Right: an overflowed step counts. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.

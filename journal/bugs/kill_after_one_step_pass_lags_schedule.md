@@ -10,4 +10,4 @@ The test then showed that `optimizer.ticket` was `None` after a trial, so a scri
 
 **Tests.** `tests/bugs/17-schedules/kill_after_one_step_pass_lags_schedule.py`, and `test_kills_in_passes_of_one_step`.
 
-**In 0.8.0** the code above is gone, and so is the script. Right. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.
+**In 0.8.0** the code above is gone. The script is back since 0.9.0. Right. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.

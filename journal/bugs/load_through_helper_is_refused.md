@@ -6,4 +6,4 @@
 
 **Fix.** They are one if all the script's calls that led to them agree, or if they have the same line and values.
 
-**Since 0.8.0.** Right to score, since a load stays in its process. Refused to train on. The script has gone, and [a table](../adapter-bugs-state.md) names its test.
+**Since 0.8.0.** Right to score, since a load stays in its process. Refused to train on. The script is back since 0.9.0, and [a table](../adapter-bugs-state.md) names its test.

@@ -8,4 +8,4 @@ Found by an independent test of [the shared overflow](known_b6_overflow_drops_on
 
 **Test:** `tests/bugs/17-schedules/overflow_at_end_of_pass_moves_schedule.py`.
 
-**In 0.8.0** the code above is gone, and so is the script. Right: an overflowed step counts. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.
+**In 0.8.0** the code above is gone. The script is back since 0.9.0. Right: an overflowed step counts. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.

@@ -8,4 +8,4 @@
 
 **Test.** The script of this name.
 
-**Since 0.8.0** [a file is the hash of its bytes](../file-identity.md), which says what took this script's place. A new file by rule 1, and trained again with its new column.
+**Since 0.8.0** [a file is the hash of its bytes](../file-identity.md). The script is open. A new file by rule 1, and trained again with its new column.

@@ -12,4 +12,4 @@ up as soon as the scheduler is seen to move, so one batch is still trained at th
 **Tests:** `tests/bugs/17-schedules/restart_between_passes_steps_scheduler.py`, and
 `tests/python/test_torch_interrupted_schedules.py`.
 
-**In 0.8.0** the code above is gone, and so is the script. Refused outside `epochs()`, and right with `scheduler=[]`. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.
+**In 0.8.0** the code above is gone. The script is back since 0.9.0. Refused outside `epochs()`, and right with `scheduler=[]`. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.

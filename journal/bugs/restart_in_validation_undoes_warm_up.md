@@ -10,4 +10,4 @@ plateau.
 **Tests:** `tests/bugs/17-schedules/restart_in_validation_undoes_warm_up.py`, and
 `tests/python/test_torch_interrupted_schedules.py`.
 
-**In 0.8.0** the code above is gone, and so is the script. Right with `scheduler=`. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.
+**In 0.8.0** the code above is gone. The script is back since 0.9.0. Right with `scheduler=`. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.

@@ -12,4 +12,4 @@ Edits in every step no longer push the epoch's out of the list.
 
 **Test.** The script of this name, and `tests/python/test_torch_relaunches.py`.
 
-**Since 0.8.0.** Right with a name for each epoch's. The script has gone, and [a table](../adapter-bugs-state.md) names its test.
+**Since 0.8.0.** Right with a name for each epoch's. The script is back since 0.9.0, and [a table](../adapter-bugs-state.md) names its test.

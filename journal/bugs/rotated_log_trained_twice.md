@@ -9,4 +9,4 @@ trained twice.
 
 **Test.** `rotated_log_trained_twice.py` in tests/bugs.
 
-**Since 0.8.0** [a file is the hash of its bytes](../file-identity.md), which says what took this script's place. Outside the contract, and trained again.
+**Since 0.8.0** [a file is the hash of its bytes](../file-identity.md). The script is open. Outside the contract, and trained again.

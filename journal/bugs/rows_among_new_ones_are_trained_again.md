@@ -10,4 +10,4 @@ So are equal files that are first seen together: they are the data as it was giv
 
 **Test.** The script of this name.
 
-**Since 0.8.0** [a file is the hash of its bytes](../file-identity.md), which says what took this script's place. Outside the contract, and trained again.
+**Since 0.8.0** [a file is the hash of its bytes](../file-identity.md). The script is open. Outside the contract, and trained again.

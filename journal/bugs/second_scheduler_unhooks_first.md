@@ -8,4 +8,4 @@ Found by an independent test of the PyTorch adapter. A decay of 120 steps ended 
 
 **Tests:** `tests/bugs/17-schedules/second_scheduler_unhooks_first.py`, and `tests/python/test_torch_schedules.py`.
 
-**In 0.8.0** the code above is gone, and so is the script. Right. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.
+**In 0.8.0** the code above is gone. The script is back since 0.9.0. Right. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.

@@ -8,4 +8,4 @@ Found by an independent test of the PyTorch adapter. It ended at step 50 of 100.
 
 **Tests:** `tests/bugs/17-schedules/skipped_batch_halves_schedule.py`, and `tests/python/test_torch_schedules.py`.
 
-**In 0.8.0** the code above is gone, and so is the script. Right with `skip()`. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.
+**In 0.8.0** the code above is gone. The script is back since 0.9.0. Right with `skip()`. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.

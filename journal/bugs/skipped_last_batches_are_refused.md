@@ -8,4 +8,4 @@ Found by an independent test of the fix for [summed_losses_are_saved_early](summ
 
 **Test:** `tests/bugs/11-accumulation/skipped_last_batches_are_refused.py`.
 
-**In 0.8.0** the code above is gone, and so is the script. Right with `skip()`. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.
+**In 0.8.0** the code above is gone. The script is back since 0.9.0. Right with `skip()`. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.

@@ -18,4 +18,4 @@ so nobody takes over from a worker that dies: of two ranks that step once after 
 
 **Tests:** `tests/bugs/11-accumulation/sum_over_shared_pass_is_stepped_on.py`, which is expected to fail, and `tests/python/test_torch_unstepped.py`.
 
-**In 0.8.0** the code above is gone, and so is the script. Refused, and right with `skip()`. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.
+**In 0.8.0** the code above is gone. The script is back since 0.9.0. Refused, and right with `skip()`. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.

@@ -6,4 +6,4 @@
 
 **Fix.** That is refused only where another rank has loaded other values at the same place.
 
-**Since 0.8.0.** Right to score, since a load stays in its process. Refused to train on. The script has gone, and [a table](../adapter-bugs-state.md) names its test.
+**Since 0.8.0.** Right to score, since a load stays in its process. Refused to train on. The script is back since 0.9.0, and [a table](../adapter-bugs-state.md) names its test.

@@ -11,4 +11,4 @@ A pass that 0.4.0 began goes on from its estimate, so its schedule does not jump
 
 **Tests:** `tests/bugs/17-schedules/text_pass_misplaces_schedule.py`, and `tests/python/test_torch_text_schedules.py`.
 
-**In 0.8.0** the code above is gone, and so is the script. Right. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.
+**In 0.8.0** the code above is gone. The script is back since 0.9.0. Right. [adapter-bugs-loop.md](../adapter-bugs-loop.md) names its test.
