@@ -1,0 +1,55 @@
+# The tests that changed in 0.9.0
+
+Each change to an existing test, oracle, mutant or CI file was read by someone who did not write it. The verdicts come from reading,
+unless a run is named.
+
+## Weaker, or changed to get past a failure
+
+| test | change | outcome |
+|---|---|---|
+| `test_a_repeatable_edit_in_a_loop_is_written_and_loses_no_step` | A last clamp after the loop hid whether those in the loop reach the job | The exact case is back, and passes |
+| `Previewing.CountsAsOlderByTheStepsThatMissedItsWave` and `DoesNotStandForThePartOfAWaveThatHasCommitted` | Batches were made even, after failures under 8 of 12 seeds | **Still weaker.** With uneven batches the first passes at the default seed, and the second fails: a preview's progress goes back by 0.66 clocks, against a limit of 0.3. Whether the product or that measure is wrong is not settled |
+| `ExpiringCapacity.*` | Each step first waits until the one before is applied | **Still weaker.** It avoids refusals near the limit that rest on an estimate. One run without the wait passed, but a busy machine would decide |
+
+## The audit's rule for expiry was wrong
+
+A row from clock 149 was gone at clock 199, with an expiry of 50. Its worker had skipped clock 148, whose first step was pushed only after the
+row was saved. So the job had trained for 51 clocks since, and the manual's promise held. `rows_expire_on_time` now counts the clocks that got their
+first step after the row's round, with a bound on each side. With the fate of each of that run's 8,644 rows reversed, it objects to 8,564, and the old rule to 8,459.
+Only the old one objects to five, all exactly 50 clocks old by their number, where the records allow a 51st.
+
+## They pinned behaviour that a fix has changed
+
+- Previews: rounding by size, only the hottest rows, standing in for late steps, and being on by default. A row now cools in 14 steps where the test
+  allowed 10, since hints keep more rows. The audit's previewing clients no longer clip, since steps that clip get no preview.
+- Lightning's error after a dropped step, a start that replaced its own name, and a grown model that lost a load. Their successors check more.
+- A repeatable edit after `step()`, an unfinished pass with no fingerprint, and a rollback of own batches now raise, and tests say so.
+- `test_groups_show_the_operators_rate_and_a_restart_keeps_it` became the story `by_hand`, which measures the weights.
+- A loaded scheduler that is a little ahead now repeats its rates. One that is far ahead is still refused.
+
+## As strict, or stricter
+
+- Waits for an event in a set-up, the new paths of a checkpoint's draft, the barriers' new calls, and mutants that quote moved code.
+- `slow_disk_backlog_stalls_job` and `slow_disk_swells_primary` run until the fault would show, with the same limits.
+- `OneStep.WhoseAcknowledgementWasLostIsAppliedOnce` cuts more links. `FullShard` waits for a row that can expire.
+- The preview oracle prunes only sums that cannot be made. The exceptions for steps that were open at a pause concern only the new workloads.
+- The random programs draw more faults and restart no ended rank. They accept a rollback's refusal for ended ranks without checking that one has ended.
+- The scripts in folders 31 to 49: a message alone no longer passes, and those of previews ask for them.
+
+## The machine is quieter
+
+The stages that run clusters take turns, and each bug script has its folder in memory. No assertion changed, but syncs take no time there, so a
+race with a slow sync is less likely to show by chance. The scripts were not run against their old bugs in that setting.
+
+## Restored from earlier releases
+
+The load of over 1 GiB, a change in a loop's last step, `timeout=` in the wait for a rank, and ten programs that break a rule are back. A program whose steps are
+dropped for ever counts as hung. Of 30 deleted scripts with a second rank or a real fault, 21 are back: five unchanged, and 16 written to today's rules.
+In three of those an overflowed step now counts in the schedule, as the manual says. All pass. Four scripts of rows that are trained twice are back as open.
+
+Still looser than they were:
+
+- A program gets at most 60 stalls, since each long stall of a coordinator begins its timeouts again.
+- The two tests of schedules that 0.3.0 recorded. `OldSchedule.is_named` does not accept the number that 0.3.0 gave a later schedule, so that one may begin again.
+- The barrier in `test_fresh_towers.py`, and the long `silent_timeout` of many tests. Without them, a busy machine decides the result.
+- Nine of the 30 scripts. Most use loads, counts or growing files that are now refused or stay local. `restart_early_in_pass_loses_schedule` depends on pace.
