@@ -5,6 +5,7 @@ import gzip
 import os
 import threading
 import time
+from datetime import datetime
 from decimal import Decimal
 
 import pyarrow as pa
@@ -131,3 +132,18 @@ def test_decimals_are_not_rounded_to_share_a_batch(nest):
     floats = pa.table({"id": [nest(0.5)]})
     assert parquet.Parquet.join([exact, floats]) is None
     assert parquet.Parquet.join([floats, exact]) is None
+
+
+@pytest.mark.parametrize("year, unit", [(2026, "ns"), (9999, "us")])
+def test_only_its_times_decide_the_unit_of_a_nested_column(tmp_path, year, unit):
+    kind = pa.struct({"at": pa.timestamp("us"), "price": pa.float64()})
+    click = {"at": datetime(year, 5, 1), "price": float("nan")}
+    rows = {
+        "struct": pa.array([click, None], kind),
+        "list": pa.array([[click, None], None], pa.list_(kind)),
+        "map": pa.array([[("k", click)], None], pa.map_(pa.string(), kind)),
+    }
+    as_spark = {"use_deprecated_int96_timestamps": True, "store_schema": False}
+    pq.write_table(pa.table(rows), path := tmp_path / "a.parquet", **as_spark)
+    types = parquet.Parquet(path, None).read(0).schema.types
+    assert [f"timestamp[{unit}]" in str(each) for each in types] == [True] * 3

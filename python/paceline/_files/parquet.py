@@ -156,9 +156,20 @@ class Parquet(DataFile):
 def _without_overflows(table: Any, in_micros: Any) -> Any:
     """Nanoseconds reach only from 1677 to 2262, and pyarrow wraps other times around."""
     for field, column in zip(in_micros.schema, in_micros.columns, strict=True):
-        if not table[field.name].cast(field.type, safe=False).equals(column):
+        if _times_in(table[field.name].cast(field.type, safe=False)) != _times_in(column):
             table = table.set_column(table.schema.get_field_index(field.name), field, column)
     return table
+
+
+def _times_in(column: Any) -> list[Any]:
+    """At any depth. Other values may differ from themselves, as NaN does."""
+    pa, kind = arrow(), column.type
+    if pa.types.is_struct(kind):
+        return [times for each in column.flatten() for times in _times_in(each)]
+    if pa.types.is_nested(kind):
+        values = [chunk.values for chunk in column.chunks]
+        return _times_in(pa.chunked_array(values, kind.field(0).type))
+    return [column] if pa.types.is_timestamp(kind) else []
 
 
 def _rounds(kind: Any, wider: Any) -> bool:
