@@ -11,7 +11,7 @@ from deltalake import DeltaTable, QueryBuilder, write_deltalake
 from test_table_passes import append, batches, clean_log, ids
 
 import paceline
-from paceline._files import delta, supply
+from paceline._files import delta, delta_deletes, supply
 
 NO_COUNTS = {"delta.checkpoint.writeStatsAsJson": "false"}
 
@@ -135,3 +135,14 @@ def test_a_cursor_that_0_8_0_recorded_keeps_its_debts():
     assert [cursor.deletes.owed_to(f'["{day}"]', {}) for day in (1, 2)] == [2, 0]
     assert not cursor.uncounted
     assert not cursor.deletes.thinned.may_be_in('["2"]', {})
+
+
+def test_more_thinned_partitions_than_a_cursor_names_are_all_owed_their_rows():
+    deleted = {f'["{day}"]': 2 for day in range(100)}
+    thinned = delta_deletes.Thinned().including(deleted, [{}])
+    assert len(thinned.owed) == 64
+    assert not thinned.may_be_in('["100"]', {})
+    for partition, rows in deleted.items():
+        assert thinned.may_be_in(partition, {})
+        thinned = thinned.without({partition: rows})
+    assert thinned == delta_deletes.Thinned()

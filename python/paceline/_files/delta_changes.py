@@ -2,10 +2,10 @@
 
 from collections import Counter
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
-from paceline._files.delta_deletes import Deletes, Rows
+from paceline._files.delta_deletes import Deletes, Rows, Thinned
 from paceline._files.delta_memory import Span, all_remain, outside
 from paceline._files.delta_ranges import ranges_of
 from paceline._files.delta_table import Snapshot, partitions_of, rows_by_partition, without
@@ -66,17 +66,24 @@ class Changes:
             after = self.deletes.after_new_layout(lost, gained)
         else:
             after = self.deletes.after_commit(before, gained, snapshot.rows)
-        if len(removed) == 0 and (operation != "RESTORE" or len(added) == 0):
-            owing = self.deletes.after_new_layout({}, {}) if is_new_layout else self.deletes
-            return _append(added, counts, before, owing, after)
+        owing = self.deletes.after_new_layout({}, {}) if is_new_layout else self.deletes
+        # An overwrite brings back only as many rows as it writes beyond those that it replaces.
+        back = {
+            each: min(rows, gained[each] - lost.get(each, 0) - owing.owed_to(each, before))
+            for each, rows in _by_partition(added, _suspect(added, counts, owing.thinned)).items()
+        }
+        thinned = after.thinned.without(+Counter(back))
         if not is_new_layout:
-            thinned = {
+            deleted = {
                 each: rows - gained.get(each, 0)
                 for each, rows in lost.items()
                 if each in snapshot.rows and rows > gained.get(each, 0)
             }
             files = zip(partitions_of(removed), ranges_of(removed), strict=True)
-            after = after.after_thinning(thinned, [of for each, of in files if each in thinned])
+            thinned = thinned.including(deleted, [of for each, of in files if each in deleted])
+        after = replace(after, thinned=thinned)
+        if len(removed) == 0 and (operation != "RESTORE" or len(added) == 0):
+            return Change(added, after, _causes_of_append(added, before, owing))
         what = f"{operation or 'a commit'} that does not only add rows"
         if len(added) == 0:
             return Change(added, after, {}, f"is {what}")
@@ -97,16 +104,22 @@ class Changes:
         return lost
 
 
-def _append(added: Any, counts: list[int], before: Rows, owing: Deletes, after: Deletes) -> Change:
-    causes, repaid = {}, 0
-    for path, rows, partition, ranges in zip(
-        added["path"].to_pylist(), counts, partitions_of(added), ranges_of(added), strict=True
+def _causes_of_append(added: Any, before: Rows, owing: Deletes) -> dict[str, str]:
+    causes = {}
+    for path, partition, ranges in zip(
+        added["path"].to_pylist(), partitions_of(added), ranges_of(added), strict=True
     ):
         if owing.owed_to(partition, before):
             causes[path] = _REFILLED
         elif owing.thinned.may_be_in(partition, ranges):
-            causes[path], repaid = _REPLACES, repaid + rows
-    return Change(added, after.after_repaying(repaid), causes)
+            causes[path] = _REPLACES
+    return causes
+
+
+def _suspect(added: Any, counts: list[int], thinned: Thinned) -> list[int]:
+    """How many rows of each file may be deleted ones."""
+    files = zip(counts, partitions_of(added), ranges_of(added), strict=True)
+    return [rows if thinned.may_be_in(each, ranges) else 0 for rows, each, ranges in files]
 
 
 def _by_partition(files: Any, counts: list[int]) -> Rows:

@@ -41,12 +41,41 @@ class Span:
 class Thinned:
     """Rows that were deleted from partitions which kept others, and not yet written again."""
 
-    rows: int = 0
-    partitions: Span = Span()
+    owed: Rows = field(default_factory=dict)  # Oldest first.
+    partitions: Span = Span()  # Earlier ones, beyond those.
+    rows: int = 0  # Of all the earlier ones.
     ranges: Ranges = field(default_factory=dict)  # Of the files that they were in.
 
+    def __bool__(self) -> bool:
+        return bool(self.owed or self.rows)
+
     def may_be_in(self, partition: str, ranges: Ranges) -> bool:
-        return self.partitions.covers(partition) and may_share_rows(self.ranges, ranges)
+        is_owed = partition in self.owed or self.partitions.covers(partition)
+        return is_owed and may_share_rows(self.ranges, ranges)
+
+    def including(self, deleted: Rows, ranges: list[Ranges]) -> "Thinned":
+        if not deleted:
+            return self
+        owed = dict(self.owed)
+        for each in sorted(deleted, key=_sort_keys):
+            owed[each] = owed.pop(each, 0) + deleted[each]
+        earlier = {each: owed.pop(each) for each in list(owed)[:-_MOST_NAMED]}
+        return Thinned(
+            owed,
+            self.partitions.including(earlier),
+            self.rows + sum(earlier.values()),
+            covering([*ranges, self.ranges] if self else ranges),
+        )
+
+    def without(self, written: Rows) -> "Thinned":
+        owed, rows = dict(self.owed), self.rows
+        for each, count in written.items():
+            owed[each] = owed.get(each, 0) - count
+            if owed[each] < 0 and self.partitions.covers(each):
+                rows += owed[each]
+        owed = {each: count for each, count in owed.items() if count > 0}
+        left = Thinned(owed, self.partitions if rows > 0 else Span(), max(rows, 0), self.ranges)
+        return left or Thinned()
 
 
 @dataclass(frozen=True)
@@ -95,21 +124,6 @@ class Deletes:
         """A commit that changes the partition columns empties the table, unless others have."""
         rows = self.anywhere + sum((removed or self.owed).values()) - sum(added.values())
         return Deletes(anywhere=max(rows, 0))
-
-    def after_thinning(self, deleted: Rows, ranges: list[Ranges]) -> "Deletes":
-        if not deleted:
-            return self
-        old = self.thinned
-        thinned = Thinned(
-            old.rows + sum(deleted.values()),
-            old.partitions.including(deleted),
-            covering([*ranges, old.ranges] if old.rows else ranges),
-        )
-        return replace(self, thinned=thinned)
-
-    def after_repaying(self, rows: int) -> "Deletes":
-        left = self.thinned.rows - rows
-        return replace(self, thinned=replace(self.thinned, rows=left) if left > 0 else Thinned())
 
     def _owing(self, owed: Rows) -> "Deletes":
         left = [(each, rows) for each, rows in owed.items() if rows > 0]
