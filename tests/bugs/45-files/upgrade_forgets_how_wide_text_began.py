@@ -41,7 +41,9 @@ def main(scratch):
 
     def train(prelude=""):
         def run(program, *arguments):
-            return subprocess.check_output([Path(sys.prefix, "bin", program), *arguments], text=True)
+            return subprocess.check_output(
+                [Path(sys.prefix, "bin", program), *arguments], text=True
+            )
 
         run("paceline", "up", "--job", job, "--shards", "1", "--replicas", "1")
         total = int(run("python", "-c", prelude + TRAIN, job, logs))
