@@ -134,7 +134,7 @@ def test_decimals_are_not_rounded_to_share_a_batch(nest):
     assert parquet.Parquet.join([floats, exact]) is None
 
 
-@pytest.mark.parametrize("year, unit", [(2026, "ns"), (9999, "us")])
+@pytest.mark.parametrize(("year", "unit"), [(2026, "ns"), (9999, "us")])
 def test_only_its_times_decide_the_unit_of_a_nested_column(tmp_path, year, unit):
     kind = pa.struct({"at": pa.timestamp("us"), "price": pa.float64()})
     click = {"at": datetime(year, 5, 1), "price": float("nan")}
