@@ -106,6 +106,21 @@ The first three tell of the adapter up to 0.7.0, which guessed.
 - [The job and the loss target](job-and-target.md)
 - [Local clusters: ports, orphans and etcd](local-clusters.md)
 
+## The fixes of 0.9.0
+
+- [The tests that changed in 0.9.0](changed-tests-0.9.0.md)
+- [A failed read is no verdict](failed-reads.md)
+- [What a job has gone on without](giving-up.md)
+- [Rounds that hold several waves](long-rounds.md)
+- [Barriers are seats in the ledger](meetings.md)
+- [One formula for rates](one-formula-for-rates.md)
+- [Open limits, and what shows them](open-limits.md)
+- [One account of a loop's own batches](own-batches.md)
+- [Repeatable edits among many workers](repeatable-edits.md)
+- [What became of a step, or of a write](step-fates.md)
+- [Where a preview departed from its commit](true-previews.md)
+- [The work after 0.8.0 that was not released](unreleased-after-0.8.0.md)
+
 ## Evidence
 
 - [The simulator, and what it found](simulator.md)
