@@ -228,6 +228,7 @@ TEST_F(Rollback, ADeclarationThatWaitsForItLeavesItTheStagingMemory) {
   Restorer& doomed = job_->StartRestorer(saved);
   Await("its beginning", [&] { return ledger().replacing(); });
   doomed.Kill();
+  RunFor(1s);  // The primaries hear of it after the coordinator.
   job_->admin().DeclareTable();
   RunFor(1s);
   EXPECT_EQ(job_->Primary(0).Report().totals().staged_bytes(), 0);
