@@ -97,6 +97,7 @@ Two runs on a machine of half this one's speed failed, and one here hung. The ai
 | A mutant of the previewer survived | Its story had another timing in [unreleased work](unreleased-after-0.8.0.md) | None |
 | `ExpiringCapacity.ASmallTable...`, once | A shard refused a step one batch early. By our reading, the step before was not yet applied, and so only estimated | The test reads before it pushes |
 | `OneStep.WhoseAcknowledgementWasLost...`, once | While etcd stalled, the acknowledgement reached the worker by a standby, before the test had looked | The standbys are cut off too |
+| `job_in_an_image_layer_cannot_start`, once | Its `umount` came just after `down`, and found the folder busy. We infer that a killed process had yet to close its files | The script detaches the mount |
 | `test_workers_share_the_first_reads...`, once, at a load average of 180 | Two workers were declared dead, and their batches came again. The events were not kept, and 90 more runs passed | None |
 
 The stages that run clusters now take turns. Side by side they ran 40 clusters on 32 cores. The one fault of the product that such a load has shown is still open:

@@ -23,7 +23,7 @@ def main(folder):
     os.chdir(folder)
     image = (
         "mount --bind image root && paceline up --job root/job --shards 1 && "
-        "paceline down --job root/job && umount root"
+        "paceline down --job root/job && umount --lazy root"
     )
     container = (
         "mount -t overlay none -o lowerdir=image,upperdir=top,workdir=work,redirect_dir=off root"

@@ -32,7 +32,13 @@ def script(rank, rounded):
     groups = [{"params": model[1].parameters()}, {"params": data.parameters(), "lr": 0}]
     with paceline.connect("workers") as worker:
         optimizer = pt.Optimizer(
-            torch.optim.SGD(groups, lr=1e-9), model, worker, rank=rank, workers=2, preview=False
+            torch.optim.SGD(groups, lr=1e-9),
+            model,
+            worker,
+            rank=rank,
+            workers=2,
+            preview=False,
+            bits="auto",
         )
         for _ in optimizer.epochs("day", 1):
             for ids in optimizer.steps([torch.arange(10)] * 50):

@@ -132,9 +132,11 @@ def first_failure(program: Path, tries: list[Options]) -> Failure | None:
             [program, *options], capture_output=True, text=True, timeout=TIMEOUT_SECONDS
         )
         if run.returncode != 0:
-            # Only the test that failed has to pass with no patch.
+            # If the last test fails by itself too, only that one has to pass with no patch.
             if last := re.findall(r"\[ RUN +\] (\S+)", run.stdout)[-1:]:
-                options = ("--gtest_fail_fast", f"--gtest_filter={last[0]}")
+                alone = ("--gtest_fail_fast", f"--gtest_filter={last[0]}")
+                if alone != options and (failure := first_failure(program, [alone])):
+                    return failure
             return Failure(options, describe_failure(run))
     return None
 
