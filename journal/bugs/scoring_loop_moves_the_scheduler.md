@@ -4,6 +4,6 @@ Found by an independent test of the PyTorch adapter. The rate decayed with each 
 
 **Cause:** outside `epochs()` a loop assumes the optimizer's scheduler, and checked that only in steps that were not skipped.
 
-**Fix:** a loop over own batches that has had no gradient and no `scheduler.step()` puts an unnamed scheduler back. With a pass or a name the job has the count, so the loop is refused at its end, if the worker has skipped over half a share. [A named count stays](scoring_loop_moves_a_named_schedule.md).
+**Fix:** a loop over own batches that has had no gradient and no `scheduler.step()` puts an unnamed scheduler back. The job has the count of [a pass](scoring_part_of_a_pass_moves_the_scheduler.md) and of [a named schedule](scoring_loop_moves_a_named_schedule.md), so those took more.
 
 **Test:** `tests/bugs/41-rates/scoring_loop_moves_the_scheduler.py`.

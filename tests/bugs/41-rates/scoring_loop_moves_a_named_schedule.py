@@ -9,7 +9,6 @@ Cause: skipped steps count, and python/paceline/torch/loop/schedule.py:Schedule.
   to know that the loop has skipped them all. The job has saved their count by then.
 """
 
-# Open: wrong answer.
 import contextlib
 
 import torch

@@ -142,14 +142,10 @@ def test_a_scoring_loop_that_is_left_early_moves_no_scheduler(worker):
     assert scheduler.get_last_lr() == [optimizer.param_groups[0]["lr"]] == [1.0]
 
 
-def test_a_scoring_loop_over_a_pass_must_say_that_it_moves_no_scheduler(worker):
-    def score(name, **options):
-        for _ in optimizer.steps(paceline.Pass(name, 4, 1), **options):
-            optimizer.skip()
-
-    _, optimizer = wrap(worker, 1.0)
-    scheduler = lr_scheduler.ExponentialLR(optimizer, 0.5)
-    score("told", scheduler=[])
-    assert scheduler.get_last_lr() == [1.0]
-    with pytest.raises(paceline.InvalidArgument, match=r"scheduler=\[\]"):
-        score("untold")
+def test_the_operators_rate_is_refused_for_a_group_that_was_made_with_0(job, worker):
+    model, optimizer = wrap(worker, 0.0)
+    optimizer.param_groups[0]["lr"], before = 0.5, weight_in(job)
+    paceline.set_lr(0.25, job)
+    with pytest.raises(paceline.InvalidArgument, match="made with lr=0"):
+        list(moves(job, model, optimizer, range(1)))
+    assert weight_in(job) == before

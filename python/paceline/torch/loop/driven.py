@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import torch
+from torch.optim.lr_scheduler import OneCycleLR
 
 from paceline._errors import InvalidArgument
 from paceline.torch.loop.overriding import original_class, override
@@ -11,6 +12,7 @@ from paceline.torch.loop.schedulers import count_of, load_state, state_of, steps
 
 Options = dict[str, Any]
 _TRAILS = "paceline_positions"
+_MAY_OVERRUN = "paceline_may_overrun"
 _RECENT_STEPS = 16  # A drop takes at most the job's `window`, which is 4 by default.
 
 
@@ -32,6 +34,10 @@ def set_rates(groups: Sequence[Options], rates: Sequence[Options]) -> None:
 
 def _plain(option: Any) -> Any:
     return tuple(map(float, option)) if isinstance(option, tuple | list) else float(option)
+
+
+def _rests(cycle: OneCycleLR) -> bool:
+    return hasattr(cycle, _MAY_OVERRUN) and cycle.last_epoch >= cycle.total_steps - 1
 
 
 class _Trail(NamedTuple):
@@ -118,6 +124,14 @@ class Driven:
             self.go_to(position)
             self.release()
 
+    def allow_overrun(self) -> None:
+        """It follows a longer rank, so a cycle that is sized for this one stays at its last rate.
+
+        That is in its state, which an epoch's end may give to all ranks.
+        """
+        if isinstance(self.scheduler, OneCycleLR):
+            setattr(self.scheduler, _MAY_OVERRUN, True)
+
     def go_to(self, position: int) -> None:
         """Going back restores the first state, and replays."""
         if self._is_repeating or position < self._trail.position:
@@ -128,7 +142,8 @@ class Driven:
             self._repeat(position)
         while self._trail.position < position:
             recent = (*self._trail.recent, rates_of(self._groups))
-            self._step()
+            if not _rests(self.scheduler):
+                self._step()
             self._trail = _Trail(self._trail.position + 1, recent[-_RECENT_STEPS:])
         self._keep_trail()
 

@@ -64,9 +64,12 @@ class _Trained:
         is_declarer = named == rate_of(group.first) and group.initial_rate == self.declared_rate
         return self.declared_rate if is_declarer and not self.has_own_optimizer else named
 
+    def follows_in_proportion(self, change: Change) -> bool:
+        return self.has_own_optimizer or change.is_after(self.named_after)
+
     def scale(self, rate: float, change: Change) -> float:
         """The servers multiply it by the declared rate, or by that of `change`."""
-        if self.has_own_optimizer or change.is_after(self.named_after):
+        if self.follows_in_proportion(change):
             return rate / self.named_rate
         in_force = self.declared_rate if change == NO_CHANGE else change.lr
         return rate / in_force if in_force else 1.0
@@ -278,13 +281,15 @@ class Groups:
                 raise InvalidArgument(self._unaccepted[name])
             table = self._tables[name]
             rate, momentum = now[table.group]
-            if rate and table.has_own_optimizer and not table.group.options[NAMED]:
+            change = operator.at(name, clock)
+            if rate and table.follows_in_proportion(change) and not table.group.options[NAMED]:
+                whose = "an optimizer of its own" if table.has_own_optimizer else "`paceline lr`"
                 raise InvalidArgument(
-                    f"{name} has an optimizer of its own, whose rate is multiplied as its group's "
-                    "is, but that group was made with lr=0. Make it with its full rate, and set "
+                    f"{name} has its rate from {whose}, and that is multiplied as its group's "
+                    "is, but the group was made with lr=0. Make it with its full rate, and set "
                     "it to 0 below Optimizer(...)"
                 )
-            if (scale := table.scale(rate, operator.at(name, clock))) != 1:
+            if (scale := table.scale(rate, change)) != 1:
                 scales[name] = scale
             if momentum != table.momentum and momentum is not None and not table.has_own_optimizer:
                 momenta[name] = momentum

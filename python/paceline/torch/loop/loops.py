@@ -14,6 +14,7 @@ from paceline.torch.loop.rates import Rates
 from paceline.torch.loop.rig import Rig
 from paceline.torch.loop.schedule import Schedule
 from paceline.torch.loop.schedulers import count_of
+from paceline.torch.loop.scoring import Scoring
 from paceline.torch.loop.source import Plan, Source, length_of
 from paceline.torch.state.old_schedules import OldSchedule
 
@@ -139,8 +140,9 @@ class Loops:
         elif old and named and rig.worker._bookmark.is_used and not named.has_begun():
             old.refuse_new_name_with_cursor(named.name)
         is_assumed = told is None or bool(own and own.pace != 1 and not own.follows_loops)
+        scoring = Scoring(rig.course, source, plan.scheduler is None)
         return Schedule(
-            rates, schedulers, is_assumed, named, source, rig.workers, self._stepped_passes
+            rates, schedulers, is_assumed, named, source, rig.workers, self._stepped_passes, scoring
         )
 
     def _take_over(

@@ -3,6 +3,9 @@
 The schedule is a chain of legs, each a record that is written once. A leg is one pass, or a run of
 loops over the script's own batches. Each step adds its batches to the leg's row of a table, so the
 count is saved, dropped and rolled back with the steps.
+
+Own batches that a loop skips before it has trained go to a second row, since it may only score.
+They count within that loop, and its first step that trains moves them to the first row.
 """
 
 import hashlib
@@ -14,6 +17,7 @@ import torch
 
 import paceline
 from paceline._packed import Keys
+from paceline.torch.loop.scoring import is_scored
 from paceline.torch.state.course import Course
 from paceline.torch.tables.gradient import Part
 
@@ -43,13 +47,17 @@ class NamedSchedule:
         self._legs: list[Leg] = []
         self._since: int | None = None  # The rollback after which they were read.
         self._count = 0  # Of the last leg, when the step in hand began.
+        self._added = 0  # By that step.
+        self._held_before: dict[int, int] = {}  # By leg, what earlier loops have left uncounted.
         self._pushed: tuple[paceline.Ticket, int] | None = None  # With the count after that step.
 
     def begin_loop(self, timeout: float | None) -> None:
-        self._timeout = timeout
+        self._timeout, self._held_before = timeout, {}
+        if self._pushed is not None and not self._added:
+            self._pushed[0]._settle(timeout)
         self._read_legs()
 
-    def begin_step(self, step: paceline.Step, data: str, per_step: int) -> float:
+    def begin_step(self, step: paceline.Step, data: str, per_step: int, own_held: int) -> float:
         """Gives the position, which need not be whole."""
         if self._since != self._worker.rolled_back_at:
             self._read_legs()
@@ -57,19 +65,22 @@ class NamedSchedule:
             first = self._end_of(len(self._legs) - 1, step) if self._legs else self.first_position
             self._legs.append(Leg(*self._course.put(self._label(), [data, per_step, first])))
             self._pushed = None
-        self._count = self._read(len(self._legs) - 1, step)
+        self._count, held = self._read(at := len(self._legs) - 1, step)
+        held = max(held - self._held_before.setdefault(at, held), own_held)
         if self._pushed is not None and self._pushed[0]._fate() != "dropped":
             self._count = max(self._count, self._pushed[1])  # Under a bound a read may lack it.
-        return self._legs[-1].first + self._count / per_step
+        return self._legs[-1].first + (self._count + held) / per_step
 
-    def counting(self, step: paceline.Step, batches: int) -> Part:
+    def counting(self, step: paceline.Step, batches: int, held: int) -> Part:
         """For the step to push."""
-        row = torch.zeros(1, _COLUMNS, dtype=torch.float32, device="cpu")
-        row[0, step.clock % _COLUMNS] = batches
-        return Part(TABLE, self._key(len(self._legs) - 1), row)
+        rows = torch.zeros(2, _COLUMNS, dtype=torch.float32, device="cpu")
+        rows[0, step.clock % _COLUMNS] = self._added = batches
+        rows[1, step.clock % _COLUMNS] = held
+        used = 2 if held else 1
+        return Part(TABLE, self._keys(len(self._legs) - 1)[:used], rows[:used])
 
-    def note_push(self, ticket: paceline.Ticket, batches: int) -> None:
-        self._pushed = ticket, self._count + batches
+    def note_push(self, ticket: paceline.Ticket) -> None:
+        self._pushed = ticket, self._count + self._added
 
     def end_of(self, data: str) -> int | None:
         """The position after a loop over that data, if the schedule has had any of it.
@@ -102,19 +113,24 @@ class NamedSchedule:
             self._pushed = None
 
     def _end_of(self, at: int, reader: paceline.Step | paceline.Observer) -> int:
+        leg = self._legs[at]
+        if leg.data and is_scored(self._course, leg.data):
+            return leg.first
         return math.ceil(self._position(at, reader))
 
     def _position(self, at: int, reader: paceline.Step | paceline.Observer) -> float:
-        return self._legs[at].first + self._read(at, reader) / self._legs[at].per_step
+        return self._legs[at].first + self._read(at, reader)[0] / self._legs[at].per_step
 
-    def _read(self, at: int, reader: paceline.Step | paceline.Observer) -> int:
-        row = reader.read({TABLE: self._key(at)}, timeout=self._timeout)[TABLE]
-        return int(row.sum(dtype=np.float64))
+    def _read(self, at: int, reader: paceline.Step | paceline.Observer) -> tuple[int, int]:
+        rows = reader.read({TABLE: self._keys(at)}, timeout=self._timeout)[TABLE]
+        counted, held = rows.sum(1, dtype=np.float64)
+        return int(counted), int(held)
 
     def _label(self) -> str:
         """Of the next leg."""
         return f"leg {len(self._legs)} of schedule {self.name}"
 
-    def _key(self, at: int) -> Keys:
-        digest = hashlib.blake2b(f"{at} {self.name}".encode(), digest_size=8).digest()
-        return np.frombuffer(digest, "<i8")
+    def _keys(self, at: int) -> Keys:
+        labels = f"{at} {self.name}", f"held {at} {self.name}"
+        digests = (hashlib.blake2b(it.encode(), digest_size=8).digest() for it in labels)
+        return np.frombuffer(b"".join(digests), "<i8")

@@ -223,8 +223,8 @@ class OpenStep:
         total, whole = self.tally.sum, self._source.micro_batches or 1
         is_in_part = self._is_set and (self._is_trimmed or self._source.name is not None)
         batches = self._drawn if is_in_part else whole
-        named = self._schedule.named
-        push = Push(self._step, total, self._skips_all, self._cursor, named, batches, self._since)
+        counts = self._schedule.counting(self._step, batches, self._since)
+        push = Push(self._step, total, self._skips_all, self._cursor, counts, self._since)
         try:
             push.send(self._rig)
         finally:
@@ -234,7 +234,7 @@ class OpenStep:
                 self._end()
                 self._rig.course.note_push(self._step.clock)
                 self._rig.scaler.note_push(total.has_overflowed)
-                self._schedule.note_push(self._step, ticket, batches)
+                self._schedule.note_push(self._step, ticket)
 
     def _end(self) -> None:
         self.has_open_batch = False

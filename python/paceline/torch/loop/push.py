@@ -6,8 +6,8 @@ import paceline
 from paceline._errors import InvalidArgument
 from paceline._packed import Packed
 from paceline.torch.loop.gradient_sum import Sum
-from paceline.torch.loop.named_schedule import NamedSchedule
 from paceline.torch.loop.rig import Rig
+from paceline.torch.tables.gradient import Part
 
 
 class Push(NamedTuple):
@@ -15,8 +15,7 @@ class Push(NamedTuple):
     sum: Sum
     skips_all: bool  # By the script's choice.
     cursor: bytes | None
-    named: NamedSchedule | None
-    batches: int  # That the named schedule counts.
+    counts: list[Part]  # For a named schedule.
     since: int  # The latest rollback before the step.
 
     @property
@@ -46,7 +45,7 @@ class Push(NamedTuple):
         examples = self.sum.weight if self.sum.is_counted and has_weight else None
         carried = rig.mirror.carried(examples or 1) if self.trains or self.is_void else {}
         alive = rig.mirror.keep_alive() if self.trains else []
-        counts = [] if self.named is None else [self.named.counting(self.step, self.batches)]
+        counts = self.counts
         if not (self.trains or carried):  # Its count must not weigh in the other workers' mean.
             return Sum().packed(lambda _: 1, {}, counts) if counts else None, {"weightless": True}
         total = self.sum if self.trains else Sum()

@@ -233,6 +233,9 @@ class Course:
         if self._epochs is not None and not self._progress.is_open and self._epochs.is_behind():
             self._epochs.load()
 
+    def within(self, timeout: float | None) -> AbstractContextManager[None]:
+        return self._records.within(timeout)
+
     def get(self, name: str) -> Any:
         return self._records.get(name)
 
