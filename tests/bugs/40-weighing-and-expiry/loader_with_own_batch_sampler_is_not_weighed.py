@@ -11,7 +11,6 @@ Promise: A15 and A1 (docs/pytorch.md, rule 1: "A batch of a pass or a DataLoader
 Cause: python/paceline/torch/loop/source.py:_with_sizes gives up on all but the stock BatchSampler
   over a map-style dataset.
 """
-# Open: wrong answer.
 # Variants: --stream
 
 import sys

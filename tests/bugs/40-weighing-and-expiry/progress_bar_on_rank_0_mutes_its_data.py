@@ -12,7 +12,6 @@ Cause: python/paceline/torch/loop/source.py:_with_sizes counts examples only for
   across workers.
 """
 
-# Open: wrong answer.
 import io
 
 import torch

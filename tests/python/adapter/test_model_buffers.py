@@ -362,7 +362,7 @@ def test_a_pause_amid_a_step_loses_no_part_of_a_sum(job):
     with paceline.connect(job) as first, paceline.connect(job) as second:
         (model, optimizer), other = (wrap(it, Counting(), buffers=MERGES) for it in (first, second))
         for _ in optimizer.steps(range(2), accumulate=2):
-            model(torch.ones(1, 1)).sum().backward()
+            optimizer.backward(model(torch.ones(1, 1)).sum(), 1)
             with optimizer.paused():
                 count(*other, torch.ones(5, 1), steps=int(model.own == 1))
             optimizer.step()

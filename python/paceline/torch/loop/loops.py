@@ -15,7 +15,8 @@ from paceline.torch.loop.rig import Rig
 from paceline.torch.loop.schedule import Schedule
 from paceline.torch.loop.schedulers import count_of
 from paceline.torch.loop.scoring import Scoring
-from paceline.torch.loop.source import Plan, Source, length_of
+from paceline.torch.loop.sizes import length_of
+from paceline.torch.loop.source import Plan, Source
 from paceline.torch.state.old_schedules import OldSchedule
 
 

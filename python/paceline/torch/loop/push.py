@@ -30,6 +30,7 @@ class Push(NamedTuple):
     def send(self, rig: Rig) -> None:
         if self.trains:
             rig.groups.require_no_zeros(self.sum.tables())
+            rig.course.require_weighed_alike(self.step, self.sum.is_counted)
         updates, options = self._contents(rig)
         rig.scaler.declare(self.step, self.sum.has_overflowed, self.skips_all)
         try:

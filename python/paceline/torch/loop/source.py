@@ -6,7 +6,6 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from torch import Tensor
-from torch.utils.data import BatchSampler, DataLoader, IterableDataset
 
 import paceline
 from paceline import _convert
@@ -15,6 +14,7 @@ from paceline._errors import InvalidArgument
 from paceline._loader_feed import sampler_role
 from paceline._table import Queries
 from paceline.torch.loop.foresight import Foresight
+from paceline.torch.loop.sizes import Sized, length_of, with_sizes
 from paceline.torch.tables.devices import arrays_on_host
 
 Prefetch = Callable[[Any], Mapping[str, Tensor]] | bool | None
@@ -73,10 +73,11 @@ class Source:
         self.name = None if self._pass is None else self._pass.name
         self.is_over_files = isinstance(self._pass, paceline.FilePass)
         self._length = plan.limit or length_of(plan.batches)
-        sized = None if self._pass else _with_sizes(plan.batches)
+        sized = None if self._pass else with_sizes(plan.batches)
         self._sized = sized
         # Elsewhere the script's own code would run a step early, and might reuse a buffer.
-        in_workers = (self._pass or sized) and getattr(plan.batches, "num_workers", 0) > 0
+        by_index = self._pass or isinstance(sized, Sized)
+        in_workers = by_index and getattr(plan.batches, "num_workers", 0) > 0
         self._foresees = plan.prefetch is None and bool(in_workers)
         self._learns_ids = plan.prefetch is True
         self._loop = worker.steps(
@@ -163,7 +164,7 @@ class Source:
         try:
             upcoming = self._loop.upcoming()
         except Exception as error:  # It belongs to a later batch. A pass loads that one again.
-            if self._sized:
+            if isinstance(self._sized, Sized):
                 self._sized.put_back(error)
             return
         for part in upcoming:
@@ -184,48 +185,9 @@ def pass_in(batches: Any) -> Any:
     return batches if isinstance(batches, paceline.Pass | paceline.FilePass) else None
 
 
-def length_of(batches: Any) -> int | None:
-    try:
-        return len(batches)
-    except TypeError:  # Also of a DataLoader over a stream.
-        return None
-
-
 def _with_last(batches: Iterator[Drawn]) -> Iterator[Drawn]:
     drawn = next(batches, None)
     while drawn is not None:
         ahead = next(batches, None)
         yield drawn._replace(is_last=ahead is None)
         drawn = ahead
-
-
-def _with_sizes(loader: Any) -> "_Sized | None":
-    """Each batch with its examples, if these follow from an ordinary DataLoader's options."""
-    is_ordinary = (
-        getattr(type(loader), "__iter__", None) is DataLoader.__iter__
-        and type(loader.batch_sampler) is BatchSampler
-        and not isinstance(loader.dataset, IterableDataset)
-        and loader.in_order
-    )
-    if not is_ordinary or (examples := length_of(loader.batch_sampler.sampler)) is None:
-        return None
-    size = loader.batch_sampler.batch_size
-    whole, rest = divmod(examples, size)
-    return _Sized(iter(loader), size, whole, rest or size)
-
-
-class _Sized(Iterator[tuple[Any, int]]):
-    """Unlike a generator it goes on after an error, as the loader's own iterator does."""
-
-    def __init__(self, batches: Iterator[Any], size: int, whole: int, rest: int) -> None:
-        self._batches, self._size, self._whole, self._rest = batches, size, whole, rest
-        self._errors: list[Exception] = []
-
-    def put_back(self, error: Exception) -> None:
-        self._errors.append(error)
-
-    def __next__(self) -> tuple[Any, int]:
-        if self._errors:
-            raise self._errors.pop()
-        self._whole -= 1
-        return next(self._batches), self._rest if self._whole == -1 else self._size

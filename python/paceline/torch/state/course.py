@@ -26,6 +26,7 @@ from paceline.torch.state.records import LAST_EDIT, START, Entries, Records
 from paceline.torch.state.rollbacks import Rollbacks
 from paceline.torch.state.script_state import Rates, ScriptState
 from paceline.torch.state.start import Start
+from paceline.torch.state.weighing import Weighing
 
 _optimizers_made: "weakref.WeakKeyDictionary[paceline.Worker, int]" = weakref.WeakKeyDictionary()
 
@@ -74,6 +75,7 @@ class Course:
         declare = partial(self._declare, declare)
         self._start = Start(records, self._layout, declare, rank, name, self._loaded())
         self._seat = Seat(records, rank)
+        self._weighing = Weighing(records, workers)
         self._meeting = meeting = Meeting(records, rank)
         self._seat.keep()
         made = _optimizers_made.get(worker, 0)
@@ -140,6 +142,7 @@ class Course:
         if not (is_new := not self._progress.is_taken_up(data)):
             self._progress.take_up(data)
         self._mirror.begin_loop()
+        self._weighing.begin_loop(is_of_pass=pass_name is not None)
         with self._records.within(timeout):
             if is_new:
                 self._progress.leave_loop()
@@ -202,6 +205,11 @@ class Course:
         self._progress.note_gradient()
         if self._epochs is not None:
             self._epochs.require_same_rates()
+
+    def require_weighed_alike(self, step: paceline.Step, is_counted: bool) -> None:
+        with self._records.within(self._mirror.timeout):
+            loop = self._progress.gap().name
+            self._weighing.require_alike(step, is_counted, loop, self.is_in_epoch)
 
     def note_push(self, clock: int | None) -> None:
         """None once a loop has said that its steps are undone."""
