@@ -52,6 +52,10 @@ class Account:
     def in_step(self, step: Step) -> list[Entry]:
         return [it for it in self._entries if it.step is step]
 
+    def latest_batch(self) -> Any:
+        """That has been handed out."""
+        return next((it.batch for it in reversed(self._entries) if it.step is not None), None)
+
     def oldest_step(self) -> Step | None:
         return next((it.step for it in self._entries if it.step is not None), None)
 

@@ -5,14 +5,9 @@ from typing import Any
 
 from paceline._errors import RolledBack, StepDropped
 from paceline._left_accounts import LeftAccounts
+from paceline._look_ahead import LookAhead
 from paceline._loops import Loop, Steps
 from paceline._step import Step
-
-_CURSOR_AHEAD = (
-    "with prefetch=, the loader is ahead of the batch in hand, so a cursor from its state_dict() "
-    "would skip a batch. Take each batch's state along, as in "
-    "steps((batch, loader.state_dict()) for batch in loader)"
-)
 
 
 class BatchLoop(Loop[Any]):
@@ -34,6 +29,7 @@ class BatchLoop(Loop[Any]):
         holds = isinstance(batches, list | tuple) or hasattr(batches, "__array__")
         self._account.source_holds_batches = holds
         self._copies, self._has_run_out = prefetch is not None and not holds, False
+        self._look_ahead = accounts.look_ahead(self._account, batches) if self._copies else None
         self._used_before: int | None = None  # By earlier loops over the same iterator.
         self._is_astray = False  # It has gone back to batches that are not as they were.
         self.limit: int | None = None  # After so many batches, it will be left.
@@ -75,8 +71,9 @@ class BatchLoop(Loop[Any]):
             self._steps.close()
             step = self._begin()
         if self._prefetch is not None:
-            self._prefetch_after_read(step, self._prefetch)
-            step._cursor_refusal = _CURSOR_AHEAD if hasattr(self._batches, "state_dict") else None
+            step._check_cursor = None if self._look_ahead is None else self._look_ahead.check
+            if self._look_ahead is None or self._look_ahead.is_safe:
+                self._prefetch_after_read(step, self._prefetch)
         if self._micro_batches is None:
             return step, self._hand_out(step)
         return step, self._trim(step, self._micro_batches)

@@ -2,12 +2,13 @@
 
 import sys
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 from paceline._account import Account
 from paceline._bookmark import Bookmark
 from paceline._errors import StepDropped
+from paceline._look_ahead import LookAhead
 from paceline._rewind import Rewinder, can_index, may_index
 from paceline._spare import is_standard
 
@@ -35,6 +36,10 @@ class LeftAccounts:
         if earlier and not is_stream:
             _require_none_drawn_early(batches, earlier)
         return account
+
+    def look_ahead(self, account: Account, batches: Iterable[Any]) -> LookAhead | None:
+        """None for a source with no position of its own."""
+        return None if isinstance(batches, Sequence) else LookAhead(account, self._bookmark.is_used)
 
     def close(self, account: Account) -> None:
         """All of its batches are saved, or the script has been told to begin from its cursor."""

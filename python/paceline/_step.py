@@ -76,7 +76,7 @@ class Step:
         self._after_read: Callable[[Read], None] | None = None
         # As pushed. A repeat takes its dropped step's, since the loader has moved on by then.
         self._cursor: bytes | None = None
-        self._cursor_refusal: str | None = None
+        self._check_cursor: Callable[[bytes], None] | None = None
 
     @property
     def ticket(self) -> Ticket | None:
@@ -174,8 +174,8 @@ class Step:
         if cursor is not None:
             if not isinstance(cursor, bytes | bytearray | memoryview):
                 raise InvalidArgument(f"a cursor must be bytes, not {type(cursor).__name__}")
-            if self._cursor_refusal is not None:
-                raise InvalidArgument(self._cursor_refusal)
+            if self._check_cursor is not None:
+                self._check_cursor(bytes(cursor))
             cursor = bytes(cursor) if self._cursor is None else self._cursor
             options.cursor, options.cursor_size = cursor, len(cursor)
         if loss is not None:

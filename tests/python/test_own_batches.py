@@ -173,6 +173,25 @@ def test_a_cursor_is_refused_while_prefetch_keeps_its_loader_ahead(worker):
     assert worker.cursor is None
 
 
+@pytest.mark.parametrize("is_carried", [False, True])
+@pytest.mark.parametrize("every", [1, 3])
+def test_a_loop_with_cursors_draws_early_only_if_its_batches_carry_them(worker, is_carried, every):
+    reader, fetched = Reader(6), []
+    reader.place = int(worker.cursor or 0)
+    batches = ((key, reader.state_dict() if is_carried else None) for key in reader)
+
+    def note(batch):
+        fetched.append(batch[0])
+        return ahead(batch[0])
+
+    for step, (key, carried) in worker.steps(batches, prefetch=note):
+        step.read(ahead(key))
+        cursor = None if key % every else carried or reader.state_dict()
+        train(step, key, cursor=cursor).wait()
+        assert int(worker.cursor) == key - key % every + 1
+    assert fetched == ([2, 3, 4, 5] if is_carried else [])
+
+
 class Record:
     def __init__(self, keys):
         self.keys = keys

@@ -3,7 +3,6 @@ so a restart skips a batch, with no error. The control has no prefetch.
 
 Promise: docs/python.md (Losing no data)
 """
-# Open: lost data.
 
 import paceline
 

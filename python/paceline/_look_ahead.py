@@ -1,0 +1,30 @@
+"""Whether a loop may draw batches early. A cursor that is read from its source would skip them."""
+
+from paceline._account import Account
+from paceline._errors import InvalidArgument
+
+
+class LookAhead:
+    """For a source that may have a position. A cursor is safe if it has come in its batch."""
+
+    def __init__(self, account: Account, expects_cursors: bool) -> None:
+        self._account = account
+        self.is_safe = not expects_cursors
+
+    def check(self, cursor: bytes) -> None:
+        """Before the step in hand is pushed with it."""
+        self.is_safe = _carries(self._account.latest_batch(), cursor)
+        if not (self.is_safe or all(it.is_repeat for it in self._account.waiting())):
+            raise InvalidArgument(
+                "prefetch= has drawn the next batch, so a cursor from its source would skip that. "
+                "Read worker.cursor before the loop, which then draws none early. Or take each "
+                "cursor's bytes along: steps((it, dumps(loader.state_dict())) for it in loader)"
+            )
+
+
+def _carries(batch: object, cursor: bytes) -> bool:
+    if isinstance(batch, dict):
+        batch = tuple(batch.values())
+    if isinstance(batch, tuple):
+        return any(_carries(it, cursor) for it in batch)
+    return isinstance(batch, bytes) and batch == cursor
