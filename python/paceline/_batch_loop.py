@@ -5,7 +5,6 @@ from typing import Any
 
 from paceline._errors import RolledBack, StepDropped
 from paceline._left_accounts import LeftAccounts
-from paceline._look_ahead import LookAhead
 from paceline._loops import Loop, Steps
 from paceline._step import Step
 

@@ -10,7 +10,6 @@ Cause: python/paceline/torch/state/course.py:Course._loaded goes by version coun
   bypasses, so start.py:Start._refuse_other takes the weights for a random draw.
 """
 
-# Open: lost data.
 import subprocess
 import sys
 

@@ -3,7 +3,6 @@ neither used nor refused. In the control the table began from values= too.
 
 Promise: docs/pytorch-models.md (Converting): other values would be lost, so they are refused
 """
-# Open: wrong answer.
 
 import torch
 

@@ -114,6 +114,19 @@ def test_a_table_that_starts_anew_goes_by_its_new_values(worker, make):
         start(make([1]), worker)
 
 
+@pytest.mark.parametrize("first", ["own weights", "load", "load over values"])
+def test_other_values_are_refused_however_the_table_began(worker, first):
+    model = table(6, ones(2) if first == "load over values" else None)
+    if first == "own weights":
+        model = pt.convert(nn.Sequential(nn.Embedding(6, 1)))
+    else:
+        model.load_state_dict({"0.weight": torch.full((6, 1), 7.0)})
+    rows = start(model, worker)
+    with pytest.raises(ValueError, match="values= would be lost"):
+        start(table(6, ones(3)), worker)
+    assert start(table(6, ones(2) if first == "load over values" else None), worker) == rows
+
+
 def test_the_name_of_a_start_spares_a_restart_the_reading_of_its_values(worker):
     start(table(6, ones(2)), worker, start="words")
     assert start(table(6, pieces := iter(ones(2))), worker, start="words") == [1, 1, 0, 0, 0, 0]

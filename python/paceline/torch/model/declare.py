@@ -83,9 +83,14 @@ class Declarer:
         rows = self._rows_of(name)
         return rows is not None and bool(rows.has_values or rows.given or rows.checksums.get(name))
 
-    def checksum_of_values(self, name: str) -> int | None:
+    def starts_from_values(self, name: str) -> bool:
+        """From values=, if there are any, and not from a load or the module's own weights."""
         rows = self._rows_of(name)
-        return None if rows is None else rows.checksum_of_values(name)
+        return rows is not None and not rows.has_values
+
+    def checksum_of_values(self, name: str) -> int:
+        rows = self._rows_of(name)
+        return 0 if rows is None else rows.checksum_of_values(name)
 
     def _rows_of(self, name: str) -> Rows | None:
         """None if the model has a row for every id."""

@@ -29,6 +29,7 @@ from paceline.torch.tables.listed import Piece
 from paceline.torch.tables.seeding import keep_initial_rows
 from paceline.torch.tables.table import Table
 from paceline.torch.tables.warm_start import digest_of_loads
+from paceline.torch.tables.written import written_in
 
 STAMP = "stamp"  # A record that changes with every write to the model that is no step.
 
@@ -69,6 +70,7 @@ class Layout:
         keep_initial_rows({name: self.tables[name] for name in sorted(new)})
         for name, entry in self.inventory.entries.items():
             require_readable(name, encode(entry.get()))
+        self._written = written_in(self.model, self.parameters | self.tables)
         self.skipped = self._misfit.report("the job")
 
     def read_again(self) -> None:
@@ -130,8 +132,15 @@ class Layout:
     def lost_values(self) -> list[str]:
         """The tables that began from other rows than this model's values=. It reads those."""
         theirs = self._stored.model.values if self._stored.model else {}
-        own = self._checksums(theirs.keys() - self._misfit.grown.keys())
+        old = (theirs.keys() - self._misfit.grown.keys()) & self.tables.keys()
+        own = self._checksums(filter(self._declarer.starts_from_values, old))
         return sorted(name for name, it in own.items() if it not in (0, theirs[name]))
+
+    def lost_writes(self) -> list[str]:
+        """The tables that began from other weights than the script has written since convert()."""
+        theirs = self._stored.model.written if self._stored.model else {}
+        old = (theirs.keys() - self._misfit.grown.keys()) & self._written.keys()
+        return sorted(it for it in old if self._written[it].is_lost_to(theirs[it]))
 
     def declare(self, worker: paceline.Worker, rule_of: RuleOf, **options: Any) -> None:
         """`options` are those of Worker.dense. It is harmless to repeat."""
@@ -157,17 +166,20 @@ class Layout:
         """The rest of a start: the model's description, buffers and extra state."""
         atoms = [atom_of(name, self._first_value(name)) for name in self.inventory.entries]
         description = self.inventory.describe()
-        description.values = self._checksums(self.tables)
+        description.values, description.written = self._checksums(self.tables), self._written
         return [*atoms, *_describing(description)]
 
     def growing_atoms(self) -> list[Atom]:
         """What a job that has started lacks of this model, after declare()."""
         inventory, stored = self.inventory, self._stored
-        new = self._new_entries()
+        new, renewed = self._new_entries(), self._created | self._misfit.grown.keys()
         description = inventory.describe()
         description.entries |= {it: stored.entries[it] for it in description.entries.keys() - new}
         if stored.model:
             description.start, description.values = stored.model.start, dict(stored.model.values)
+            kept = stored.model.written.keys() - renewed
+            description.written = {it: stored.model.written[it] for it in kept}
+        description.written |= {it: self._written[it] for it in renewed & self._written.keys()}
         description.values |= self._checksums(self._created)
         if description == stored.model and not new:
             return []
@@ -235,8 +247,7 @@ class Layout:
         return bool(self._misfit.mismatched or missing or moved or self._new_entries())
 
     def _checksums(self, names: Iterable[str]) -> dict[str, int]:
-        found = {it: self._declarer.checksum_of_values(it) for it in self.tables.keys() & names}
-        return {name: it for name, it in found.items() if it is not None}
+        return {it: self._declarer.checksum_of_values(it) for it in self.tables.keys() & names}
 
     def _entering_buffers(self) -> dict[str, Tensor]:
         """The job's values of those that are new in buffers=."""
@@ -314,6 +325,7 @@ def _take_dropped(stored: Stored) -> set[str]:
     dropped = model.tables.keys() - stored.tables.keys()
     model.tables = {name: it for name, it in model.tables.items() if name not in dropped}
     model.values = {name: it for name, it in model.values.items() if name in stored.tables}
+    model.written = {name: it for name, it in model.written.items() if name in stored.tables}
     return dropped
 
 

@@ -9,6 +9,7 @@ from torch import nn
 
 from paceline.torch.model.inventory import unwrap
 from paceline.torch.tables.intercept import uncompiled
+from paceline.torch.tables.written import end_watch
 
 _ATTRIBUTE = "_paceline_link"
 
@@ -68,6 +69,7 @@ class Link:
             attributes = vars(unwrap(model))
             attributes.get(_ATTRIBUTE, Link()).end()
             attributes[_ATTRIBUTE] = self
+            end_watch(model)
 
     def keep(self, *handles: Any) -> None:
         """Of hooks, which are removed when it ends."""

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 import paceline
 from paceline._errors import InvalidArgument
 from paceline._kept import Kept, Reader
+from paceline.torch.tables.written import Written
 
 TABLE = "paceline.model"
 DESCRIPTION = "description"  # A record's name. Its writers use it as a topic too.
@@ -28,6 +29,7 @@ class Description:
     entries: dict[str, Shape] = field(default_factory=dict)  # As they began. Some change size.
     start: list[int] = field(default_factory=list)  # Of releases up to 0.7.0.
     values: dict[str, int] = field(default_factory=dict)  # Checksums of values=, where known.
+    written: dict[str, Written] = field(default_factory=dict)  # What tables began from, likewise.
 
     def encode(self) -> bytes:
         return json.dumps({"format": _FORMAT, **vars(self)}).encode()
@@ -38,7 +40,8 @@ class Description:
         if fields["format"] > _FORMAT:
             raise InvalidArgument("a later release of Paceline has described this model: upgrade")
         tables, entries = _shapes(fields["tables"]), _shapes(fields["entries"])
-        return Description(tables, entries, fields["start"], fields.get("values", {}))
+        written = {name: Written(*it) for name, it in fields.get("written", {}).items()}
+        return Description(tables, entries, fields["start"], fields.get("values", {}), written)
 
 
 @dataclass

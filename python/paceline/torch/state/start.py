@@ -194,7 +194,9 @@ class Start:
         own = self.own
         if own.name or found.name:
             return own.name != found.name
-        return own.loaded not in ("", found.loaded) or bool(self._layout.lost_values())
+        return own.loaded not in ("", found.loaded) or bool(
+            self._layout.lost_values() or self._layout.lost_writes()
+        )
 
     def _refuse_other(self, found: Origin) -> None:
         self._refuse_other_name(found)
@@ -207,6 +209,13 @@ class Start:
             )
         if self._is_other(found):
             self._refuse_lost_load("other weights have started the job")
+            raise InvalidArgument(
+                f"this script has written {self._layout.lost_writes()} after convert(), but other "
+                "weights have started the job, so these would be lost. Name a warm start with "
+                "Optimizer(..., start=NAME) on every worker, from the job's first launch on. If "
+                "they are only initial values, set them before convert(). To overwrite the job's, "
+                "write them in `with optimizer.editing(NAME):`"
+            )
 
     def _refuse_other_name(self, found: Origin) -> None:
         if found.name != self.own.name:

@@ -14,6 +14,7 @@ from paceline.torch.tables.given import Given, Pieces
 from paceline.torch.tables.rows import Rows
 from paceline.torch.tables.table import MAX_NORM_ADVICE, Table
 from paceline.torch.tables.warm_start import watch_loads
+from paceline.torch.tables.written import watch_writes
 
 Model = TypeVar("Model", bound=nn.Module)
 Embedding = nn.Embedding | nn.EmbeddingBag
@@ -103,6 +104,7 @@ def convert(
         vars(embeddings[name]).pop("_conversion", None)
         vars(embeddings[name])["_is_excluded"] = True
     watch_loads(model)
+    watch_writes(model)
     return model
 
 
@@ -155,7 +157,7 @@ def _starts_without_rows(weight: Tensor) -> bool:
 def _take_over_meta(module: Embedding, init: Initializer | None, pieces: Pieces | None) -> None:
     count, dim = module.weight.shape
     rows = Rows({"weight": dim}, init, count, None if pieces is None else Given(pieces))
-    rows.draw = uuid.uuid4().int
+    rows.draw, rows.first_given = uuid.uuid4().int, rows.given
     weight = Table.take_over(module.weight, rows, torch.device("cpu"))
     if module.padding_idx is not None:
         weight[module.padding_idx] = 0

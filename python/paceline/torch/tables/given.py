@@ -21,6 +21,10 @@ class Given:
         self._pieces = pieces
         self._checksum: int | None = None  # Once they have been read to the end.
 
+    @property
+    def has_checksum(self) -> bool:
+        return self._checksum is not None or self._pieces is not None
+
     def checksum(self, table: str, count: int) -> int:
         if self._checksum is None:
             deque(self.take(table, 0, count), maxlen=0)

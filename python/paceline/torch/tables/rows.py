@@ -103,6 +103,7 @@ class Rows:
     count: int | None = None  # Of a converted embedding, whose ids are below it.
     given: Given | None = None  # They replace `held`, in a job that they start.
     set_ids: frozenset[int] = frozenset()  # But not these, which the script has set since.
+    first_given: Given | None = None  # It outlasts a load, until the model meets a job.
     draw: int = 0  # Until a job has named the table: the same in its copies, and in no other.
     checksums: dict[str, int] = field(default_factory=dict)  # Of a collection's values=.
     was_whole: bool = False  # The model has brought a row for every id.
@@ -191,7 +192,7 @@ class Rows:
                 by_table[name] = by_table.pop(old)
 
     def connect(self, source: Source, stored: Mapping[str, paceline.TableInfo]) -> None:
-        self.source, self.given, self.gradient = source, None, []
+        self.source, self.given, self.first_given, self.gradient = source, None, None, []
         self.inits = {name: stored[name].init for name in self.dims}
         self.forget()
 
@@ -278,10 +279,10 @@ class Rows:
         for ids, values in self._take_given(table, first or 0):
             yield ids.numpy(), values.numpy()
 
-    def checksum_of_values(self, table: str) -> int | None:
-        """Of the script's values=. It is 0 for no rows, and None if others have replaced them."""
-        if self.has_values:
-            return None
+    def checksum_of_values(self, table: str) -> int:
+        """Of the script's values=, even if a load has replaced them. It is 0 for no rows."""
+        if self.first_given and self.first_given.has_checksum:
+            return self.first_given.checksum(table, self.shape[0])
         if self.given:
             return self.given.checksum(table, self.shape[0])
         return self.checksums.get(table, 0)

@@ -24,6 +24,10 @@ def watch_loads(model: nn.Module) -> None:
 
 
 def note_load(module: nn.Module, key: str, *values: Tensor) -> None:
+    vars(module).setdefault(_LOADS, {})[key] = checksum_of_tensors(*values)
+
+
+def checksum_of_tensors(*values: Tensor) -> int:
     checksum = 0
     for value in values:
         parts = _tensors_of(value) if isinstance(value, Table) else [value.detach()]
@@ -31,7 +35,7 @@ def note_load(module: nn.Module, key: str, *values: Tensor) -> None:
             checksum = zlib.crc32(
                 part.reshape(-1).contiguous().view(torch.uint8).numpy().data, checksum
             )
-    vars(module).setdefault(_LOADS, {})[key] = checksum
+    return checksum
 
 
 def digest_of_loads(model: nn.Module, but: Collection[object] = ()) -> str:
