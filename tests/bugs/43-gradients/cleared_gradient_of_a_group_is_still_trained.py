@@ -12,7 +12,6 @@ Cause: python/paceline/torch/loop/tally.py:Tally.require_changed_alike looks onl
   that the last batch made. Table.grad's setter, RowGradient's zero_() and Optimizer.zero_grad do
   not reach Tally.sum.
 """
-# Open: wrong answer.
 # Variants: --unused --zero-grad
 
 import sys

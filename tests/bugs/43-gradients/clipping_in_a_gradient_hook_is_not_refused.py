@@ -11,7 +11,6 @@ Promise: A16 and A2 (docs/pytorch.md, rule 2: a change to gradients is refused w
 Cause: python/paceline/torch/loop/gradients.py:Gradients._watch adds its hooks last, so it takes
   what earlier hooks left as backward()'s work.
 """
-# Open: wrong answer.
 # Variants: --tensor-hook
 
 import sys

@@ -13,7 +13,6 @@ Cause: python/paceline/torch/loop/open_step.py:OpenStep.step runs Tally.require_
   logs the norm is misled too.
 """
 
-# Open: wrong answer.
 import torch
 from torch import nn
 

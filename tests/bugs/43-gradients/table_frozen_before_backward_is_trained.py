@@ -10,7 +10,6 @@ Cause: python/paceline/torch/tables/lookups.py:_Track.backward keeps the rows' g
   asking whether the weight still requires one.
 """
 
-# Open: wrong answer.
 import torch
 from torch import nn
 

@@ -3,7 +3,6 @@ change, which does not say what to write. The control takes one step on both los
 
 Promise: docs/pytorch.md, first lines: a script that breaks a rule gets an InvalidArgument
 """
-# Open: broken promise.
 
 import torch
 from torch import nn

@@ -3,7 +3,6 @@ out. The job's does not, and says nothing. The control sets the gradients to Non
 
 Promise: docs/pytorch.md, first lines: one process's result, or an error
 """
-# Open: wrong answer.
 
 import torch
 

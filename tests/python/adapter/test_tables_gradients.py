@@ -147,12 +147,10 @@ def test_gradients_that_the_script_puts_in_place_must_be_declared(worker, own_gr
         assert_alike(worker, nn.Linear(3, 1), script, options={"own_gradients": own_gradients})
 
 
-def test_a_layer_that_a_batch_does_not_use_has_no_gradient_however_the_script_clears(worker):
-    """step() clears by itself, so no zeros are left for momentum to go on with."""
-
+def test_a_layer_that_a_batch_does_not_use_has_no_gradient(worker):
     def script(model, optimizer):
         for batch in loop(optimizer, range(4)):
-            model.zero_grad(set_to_none=not is_ours(optimizer))
+            model.zero_grad()
             model[batch % 2](torch.ones(2)).sum().backward()
             optimizer.step()
 

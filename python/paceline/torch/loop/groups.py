@@ -32,6 +32,7 @@ from paceline.torch.loop.translate import (
     tuned,
     what_moves_other_rows,
 )
+from paceline.torch.loop.zeros import Zeros
 from paceline.torch.model.layout import Layout
 from paceline.torch.tables.intercept import plain
 
@@ -104,8 +105,7 @@ class Groups:
         self._tables: dict[str, _Trained] = {}
         self._unaccepted: dict[str, str] = {}  # Errors for tables that are frozen so far.
         self._members: list[list[int]] = []  # The ids of each group and its parameters.
-        self.expects_zeros = False  # The script has called zero_grad(set_to_none=False).
-        self._stepped: set[str] = set()  # The tables that would then keep a gradient in PyTorch.
+        self.zeros = Zeros(layout.parameters)
         self.scan()
 
     def scan(self) -> bool:
@@ -169,8 +169,7 @@ class Groups:
 
     def require_no_zeros(self, tables: set[str]) -> None:
         """For a step with gradients of these tables. The servers pass over the others."""
-        self._stepped = self._stepped | tables if self.expects_zeros else tables
-        for name in sorted(self._stepped - tables - self._layout.tables.keys()):
+        for name in sorted(self.zeros.beside(tables)):
             group = self._group_of.get(id(self._weights[name]))
             if cause := group and what_moves_other_rows(group.first):
                 raise InvalidArgument(

@@ -45,6 +45,7 @@ class Trainer:
                 f"the Trainer has accumulate_grad_batches={wanted}, so write "
                 f"steps(..., accumulate={wanted}), or change both"
             )
+        _clear_in_time(trainer.fit_loop.epoch_loop)
         self._plateaus.restore_metrics(trainer)
         self._restore_length(trainer)
         limit = trainer.num_training_batches
@@ -104,6 +105,13 @@ class Trainer:
         module.trainer.fit_loop.epoch_loop.batch_progress.is_last_batch = True
         loops.latest.schedule.expect_call_for_rest()
         return None
+
+
+def _clear_in_time(epoch: Any) -> None:
+    """With `dataloader_iter`, zero_grad() would come a batch late, and drop a group's first."""
+    closures = epoch.automatic_optimization
+    make = type(closures)._make_zero_grad_fn
+    closures._make_zero_grad_fn = lambda _, optimizer: make(closures, epoch.batch_idx, optimizer)
 
 
 def _lengthen_epoch(trainer: Any, batches: int) -> None:

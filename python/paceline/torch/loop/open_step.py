@@ -1,10 +1,12 @@
 """Rule 1: every batch ends in one step() or skip(). A step is pushed with its last batch."""
 
 from collections.abc import Callable, Iterator
+from contextlib import nullcontext
 from typing import Any
 
 import paceline
 from paceline._errors import InvalidArgument
+from paceline.torch.loop import wrapped
 from paceline.torch.loop.push import Push
 from paceline.torch.loop.rig import Rig
 from paceline.torch.loop.schedule import Schedule
@@ -111,7 +113,7 @@ class OpenStep:
                 "optimizer.skip() for a batch that has none"
             )
         self._require_part_used()
-        self.tally.require_changed_alike()
+        self.tally.note_step()
         self._rig.cadence.note_step()
         self._note_cursor(cursor)
         self._lacks_cursor = False
@@ -121,7 +123,7 @@ class OpenStep:
     def skip(self, everyone: bool | None, cursor: bytes | None) -> None:
         rig, is_of_part = self._rig, self._has_part and not everyone
         has_gradient = rig.gradients.has_any() if is_of_part else self.tally.batch_has_gradient
-        has_company = self._step.bound == 0 and max(rig.workers, rig.worker.live_workers) > 1
+        has_company = self._step.bound == 0 and rig.course.has_company()
         if everyone is None and has_gradient and has_company:
             raise InvalidArgument(
                 "this batch has a gradient, and other workers share its step. Write "
@@ -213,7 +215,8 @@ class OpenStep:
             self._schedule.note_gradient()
         if has_gradient and not (total.has_overflowed or self._skips_all):
             rig.course.before_change()
-            rig.within_hooks(self._send)
+            with self.tally.showing_sum() if wrapped.has_pre_hooks(rig.inner) else nullcontext():
+                wrapped.within_hooks(rig.inner, self._send)
         else:  # Nor would PyTorch run the hooks.
             self._send()
 
@@ -238,6 +241,8 @@ class OpenStep:
 
     def _end(self) -> None:
         self.has_open_batch = False
+        if self._batches > 1:
+            self._rig.gradients.clear()  # Its marks.
         self._rig.cadence.end_group()
         self._rig.mirror.end(self._step.ticket)
         self._is_over = True

@@ -1,7 +1,9 @@
 """The parts that all of an optimizer's loops work with."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+
+import torch
 
 import paceline
 from paceline import _convert
@@ -22,7 +24,7 @@ class Rig:
     gradients: Gradients
     scaler: Scaler
     follow_groups: Callable[[], None]  # Declares what the script has added to them.
-    within_hooks: Callable[[Callable[[], None]], None]  # Runs a push within the step hooks.
+    inner: Sequence[torch.optim.Optimizer]  # The script's own, which have the step hooks.
     averages: bool  # The script's loss is a mean over its batch, and not a sum.
     clip_norm: _convert.ClipNorm
     workers: int

@@ -1,5 +1,7 @@
 """Adds a step's gradients up, each with the weight of its examples."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -28,6 +30,8 @@ class Tally:
         self.sum = self._before_batch = Sum()
         self._piece = _Piece(None)
         self._unchanged: set[str] = set()  # Gradients of the batches that had no step().
+        self._stepped: Sum | None = None  # The sum before the batches that wait for a step().
+        self._is_shown = False  # The whole sum is in .grad.
         self._has_empty_piece = False  # In this batch: one that was skipped, or had no examples.
 
     @property
@@ -71,9 +75,31 @@ class Tally:
 
     def take(self) -> None:
         """Moves .grad into the sum."""
-        rig, piece = self._rig, self._piece
-        if not rig.gradients.has_any():
+        gradients = self._rig.gradients
+        if self._is_shown:
+            self.sum = self.sum.with_only(*gradients.take(), self._divisor())
             return
+        self._follow_clearing()
+        if gradients.has_any():
+            self._add_piece()
+        self._mark_waiting()
+
+    @contextmanager
+    def showing_sum(self) -> Iterator[None]:
+        """Step hooks see the gradient of the whole step, and take() gets what they leave of it."""
+        if self.sum.weight:
+            self.take()
+            self._rig.gradients.put(*self.sum.divided(self._divisor()))
+            self._is_shown = True
+        try:
+            yield
+        finally:
+            if self._is_shown:
+                self._is_shown = False
+                self._rig.gradients.clear()
+
+    def _add_piece(self) -> None:
+        rig, piece = self._rig, self._piece
         if self._has_micro_batches and rig.averages and not piece.is_told:
             raise InvalidArgument(
                 "with micro_batches, a step's parts are averaged however many there are. Give each "
@@ -88,13 +114,27 @@ class Tally:
 
     def note_unstepped(self) -> None:
         self._unchanged |= self._rig.gradients.as_made()
+        if self._stepped is None:
+            self._stepped = self._before_batch
 
-    def require_changed_alike(self) -> None:
-        """A change that comes only with step() was meant for the whole group's gradient."""
+    def note_step(self) -> None:
+        self._require_changed_alike()
+        self._follow_clearing()
+        self._stepped = None
+
+    def _require_changed_alike(self) -> None:
+        """A change that comes only with step() was meant for the whole group's gradient.
+
+        It cannot be made there, since a short last group is pushed without a step().
+        """
+        if self._stepped is None and not self._unchanged:
+            return
         gradients = self._rig.gradients
-        if self._unchanged and (
-            changed := self._unchanged & gradients.made() - gradients.as_made()
-        ):
+        dense, rows = self._before_batch.since(self._stepped or self._before_batch)
+        cleared = gradients.cleared(self._unchanged)
+        is_begun_again = cleared >= {*dense, *(it.table for it in rows)}
+        changed = self._unchanged & gradients.touched()
+        if changed := changed - cleared if is_begun_again else changed | cleared:
             raise InvalidArgument(
                 f"the gradient of {min(changed)} was changed or dropped before step(), but .grad "
                 "has only the last batch of the group. Make the change on every batch, and call "
@@ -106,16 +146,32 @@ class Tally:
 
     def drop_piece(self, keeps_weight: bool = False) -> None:
         """Its weight is kept for what it has done to the statistics, if that is kept."""
+        self._follow_clearing()
         examples, total = self._piece.examples, self.sum
         if keeps_weight and (examples is not None or self._rig.gradients.has_any()):
             is_counted = total.is_counted or examples is not None
             self.sum = total._replace(weight=total.weight + (examples or 1), is_counted=is_counted)
         self._rig.gradients.clear()
         self._piece, self._has_empty_piece = _Piece(None), True
+        self._mark_waiting()
 
     def drop_batch(self) -> None:
         self.drop_piece()
         self.sum, self._has_empty_piece = self._before_batch, False
+
+    def _follow_clearing(self) -> None:
+        """As in PyTorch, to clear .grad drops all batches since the script's last step()."""
+        if self._stepped is not None and (cleared := self._rig.gradients.cleared(self._unchanged)):
+            is_same = self.sum is self._before_batch
+            self._before_batch = self._before_batch.back_to(self._stepped, cleared)
+            self.sum = self._before_batch if is_same else self.sum.back_to(self._stepped, cleared)
+
+    def _mark_waiting(self) -> None:
+        if self._stepped is not None:
+            self._rig.gradients.mark(*self.sum.since(self._stepped))
+
+    def _divisor(self) -> int:
+        return self.sum.weight if self._rig.averages else 1
 
     def _factor(self) -> float:
         """From the script's loss to the sum over its examples."""

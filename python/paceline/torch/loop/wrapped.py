@@ -6,6 +6,7 @@ from functools import partial
 from typing import Any
 
 import torch
+from torch.optim.optimizer import _global_optimizer_pre_hooks
 
 from paceline._errors import Error, InvalidArgument
 
@@ -19,13 +20,19 @@ def listed(optimizer: Any) -> list[torch.optim.Optimizer]:
     return inner
 
 
-def take_over(inner: torch.optim.Optimizer) -> None:
-    def refuse(*_: object) -> None:
-        if not _in_wrappers_step.get():
-            raise Error("call step() on the paceline.torch.Optimizer, not on the optimizer in it")
+def _refuse(*_: object) -> None:
+    if not _in_wrappers_step.get():
+        raise Error("call step() on the paceline.torch.Optimizer, not on the optimizer in it")
 
-    inner.register_step_pre_hook(refuse)
+
+def take_over(inner: torch.optim.Optimizer) -> None:
+    inner.register_step_pre_hook(_refuse)
     vars(inner)["_opt_called"] = True  # Schedulers warn without it.
+
+
+def has_pre_hooks(inner: Sequence[torch.optim.Optimizer]) -> bool:
+    own = (hook for each in inner for hook in each._optimizer_step_pre_hooks.values())
+    return bool(_global_optimizer_pre_hooks) or any(hook is not _refuse for hook in own)
 
 
 def within_hooks(inner: Sequence[torch.optim.Optimizer], push: Callable[[], None]) -> None:

@@ -1,6 +1,6 @@
 """A model's dense tables, beside the values that the job last gave them."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -34,12 +34,25 @@ class Dense:
             arrays = [read[name].reshape(self._shapes[name]) for name in names]
             return typed_like(arrays, self.tensors(names))
 
-    def load(self, read: Mapping[Any, Floats], names: Collection[str], quietly: bool) -> None:
+    def load(
+        self,
+        read: Mapping[Any, Floats],
+        names: Collection[str],
+        quietly: bool,
+        same: Collection[str] = (),
+    ) -> None:
         """`quietly` is for a batch that is under way: autograd must not hear of the write."""
         self.forget(names)  # In case Ctrl-C comes halfway.
         values = dict(zip(names, self.values_in(read, names), strict=True))
-        self.write(values, quietly)
+        self.write({name: it for name, it in values.items() if name not in same}, quietly)
         self.as_read |= values
+
+    def same_in(self, read: Mapping[Any, Floats], names: Sequence[str]) -> set[str]:
+        """Parameters that need no write, which would spoil a graph that outlasts step()."""
+        names = [it for it in names if it in self.parameters]
+        with plain():
+            places = differing(self.tensors(names), self.values_in(read, names))
+        return set(names) - {names[at] for at in places}
 
     def write(self, values: Mapping[str, Tensor], quietly: bool) -> None:
         with plain(), outside_modes():

@@ -37,7 +37,8 @@ class Weights:
         """Those tables, and the entries."""
         changed = self.dense.changed(names) if keep_changes else []
         names = [name for name in names if name not in changed]
-        self.dense.load(reader.read(Packed.dense(names)), names, quietly)
+        read = reader.read(Packed.dense(names))
+        self.dense.load(read, names, quietly, self.dense.same_in(read, names))
         with plain(), outside_modes():
             changed = self.entries.changed()
             if not keep_changes:

@@ -206,6 +206,9 @@ class Course:
         if self._epochs is not None:
             self._epochs.require_same_rates()
 
+    def has_company(self) -> bool:
+        return self._weighing.has_company()
+
     def require_weighed_alike(self, step: paceline.Step, is_counted: bool) -> None:
         with self._records.within(self._mirror.timeout):
             loop = self._progress.gap().name

@@ -21,6 +21,9 @@ class Weighing:
         self._kinds: set[bool] = set()  # Whether they were counted, of this script's loops.
         self.begin_loop(is_of_pass=False)
 
+    def has_company(self) -> bool:
+        return max(self._workers, self._records.worker.live_workers) > 1
+
     def begin_loop(self, is_of_pass: bool) -> None:
         self._kind: bool | None = None
         self._is_agreed = False
@@ -31,7 +34,7 @@ class Weighing:
         self, step: paceline.Step, is_counted: bool, loop: str, is_in_epoch: bool
     ) -> None:
         """Before a push that trains. `loop` is its place in the script."""
-        has_company = max(self._workers, self._records.worker.live_workers) > 1
+        has_company = self.has_company()
         if self._kind not in (None, is_counted) and (has_company or step.bound != 0):
             raise InvalidArgument(
                 f"only some steps of this loop have said how many examples they have. {_ADVICE}"

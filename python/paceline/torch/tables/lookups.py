@@ -27,8 +27,11 @@ class Lookup(NamedTuple):
     padding: int | None = None  # The id that gets no gradient.
 
     def is_trained(self) -> bool:
+        return torch.is_grad_enabled() and not self.is_frozen()
+
+    def is_frozen(self) -> bool:
         with plain():
-            return self.weight.requires_grad and torch.is_grad_enabled()
+            return not self.weight.requires_grad
 
     def is_in_range(self) -> bool:
         count, keys = self.rows.count, self.ids.keys
@@ -116,6 +119,8 @@ class _Track(torch.autograd.Function):
             )
         is_compiled = not isinstance(context, torch.autograd.function.FunctionCtx)
         for at, own in enumerate(_by_lookup(lookups, gradients)):
+            if lookups[at].is_frozen():
+                continue
             # backward(inputs=...) may ask for only some of the weights.
             if is_compiled or torch._C._will_engine_execute_node(context.next_functions[at][0]):
                 lookups[at].rows.gradient += _parts(lookups[at], own)

@@ -1,0 +1,234 @@
+"""What a script does to .grad, by hand or in a hook, has PyTorch's effect or is refused."""
+
+from functools import partial
+
+import pytest
+import torch
+from loop_support import (
+    BATCHES,
+    IDS,
+    Model,
+    assert_alike,
+    assert_job_has,
+    is_ours,
+    loop,
+    loss_of,
+    sgd,
+    train,
+    wrap,
+)
+from torch import nn
+from torch.utils.data import DataLoader
+
+import paceline
+import paceline.torch as pt
+
+CLEARINGS = {
+    "optimizer": lambda _, optimizer: optimizer.zero_grad(),
+    "model": lambda model, _: model.zero_grad(),
+    "in place": lambda model, _: model.zero_grad(set_to_none=False),
+    "through data": lambda model, _: [it.grad.data.zero_() for it in model.parameters()],
+}
+
+
+def groups(model, optimizer, before=lambda _: None, after=lambda _: None, loss=None):
+    """Two of three batches. A batch is skipped if `after` gives "skip"."""
+    for at, ids in enumerate(loop(optimizer, BATCHES[:6], accumulate=3), 1):
+        before(at)
+        ((loss if loss and at % 3 == 0 else loss_of)(model, ids) / 3).backward()
+        if after(at) == "skip":
+            optimizer.skip()
+        elif at % 3 == 0:
+            optimizer.step()
+            optimizer.zero_grad()
+
+
+def rows_alone(model, ids):
+    return model.user(ids).square().mean()
+
+
+@pytest.mark.parametrize("how", CLEARINGS)
+@pytest.mark.parametrize("batch", [2, 3])
+def test_clearing_amid_a_group_drops_its_earlier_batches(worker, how, batch):
+    def script(model, optimizer):
+        groups(model, optimizer, lambda at: at == batch and clear(model, optimizer))
+
+    clear = CLEARINGS[how]
+    assert_alike(worker, script, norm=False)
+
+
+@pytest.mark.parametrize("how", CLEARINGS)
+def test_clearing_reaches_a_layer_that_later_batches_leave_out(worker, how):
+    def script(model, optimizer):
+        groups(model, optimizer, lambda at: at == 3 and clear(model, optimizer), loss=rows_alone)
+
+    clear = CLEARINGS[how]
+    assert_alike(worker, script, norm=False)
+
+
+@pytest.mark.parametrize("layer", ["user", "top"])
+def test_one_gradient_may_be_cleared_amid_a_group(worker, layer):
+    def script(model, optimizer):
+        groups(model, optimizer, after=lambda at: at == 2 and getattr(model, layer).zero_grad())
+
+    assert_alike(worker, script, norm=False)
+
+
+@pytest.mark.parametrize("how", CLEARINGS)
+def test_a_group_that_is_cleared_at_its_last_batch_trains_nothing(worker, how):
+    def script(model, optimizer):
+        def after(at):
+            if at == 3:
+                CLEARINGS[how](model, optimizer)
+            return at == 3 and is_ours(optimizer) and "skip"
+
+        groups(model, optimizer, after=after)
+
+    assert_alike(worker, script, norm=False)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda model: model.ad.zero_grad(),
+        lambda model: model.ad.weight.grad.zero_(),
+        lambda model: model.top.zero_grad(),
+        lambda model: model.top.weight.grad.mul_(0.5),
+    ],
+)
+def test_a_change_with_step_is_refused_though_the_last_batch_lacks_that_gradient(worker, change):
+    model, optimizer = wrap(worker, norm=False, own_gradients=True)
+    with pytest.raises(paceline.InvalidArgument, match="on every batch"):
+        groups(model, optimizer, after=lambda at: at == 3 and [change(model)], loss=rows_alone)
+    assert optimizer.ticket is None
+
+
+def mask(model):
+    model.top.weight.grad[:, ::2] = 0
+
+
+def test_a_mask_on_every_batch_may_meet_a_layer_that_one_leaves_out(worker):
+    def script(model, optimizer):
+        groups(model, optimizer, after=lambda _: mask(model), loss=rows_alone)
+
+    assert_alike(worker, script, norm=False, own_gradients=True)
+
+
+@pytest.mark.parametrize("every", [1, 3, "parts"])
+def test_a_step_hook_has_the_gradient_of_the_whole_step(worker, every):
+    def hooked(worker):
+        def hook(*_):
+            norms.extend(it.grad.norm().item() for it in model.parameters())
+            nn.utils.clip_grad_norm_(model.top.parameters(), 0.1)
+            model.ad.zero_grad()
+
+        (model, optimizer), norms = wrap(worker, norm=False, own_gradients=True), []
+        optimizer.register_step_pre_hook(hook)
+        return model, optimizer, norms
+
+    model, optimizer, norms = hooked(worker)
+    if every == "parts":
+        for parts in optimizer.steps(IDS.split(4), micro_batches=3, trim=False):
+            for ids in parts:
+                optimizer.backward(loss_of(model, ids), len(ids))
+            optimizer.step()
+    else:
+        for at, ids in enumerate(optimizer.steps(DataLoader(IDS[:30], 4), accumulate=3), 1):
+            (loss_of(model, ids) / 3).backward()
+            if at % every == 0:
+                optimizer.step()
+    assert [it.grad for it in model.parameters()] == [None] * 4
+    model, optimizer, expected = hooked(None)
+    train(model, optimizer, (IDS if every == "parts" else IDS[:30]).split(12))
+    assert norms == pytest.approx(expected, rel=1e-4)
+    assert_job_has(worker.job, model)
+
+
+def clip_in_place(parameter):
+    parameter.grad.clamp_(-0.01, 0.01)
+
+
+HOOKS = {
+    "tensor": lambda it: it.register_hook(lambda gradient: gradient.clamp(-0.01, 0.01)),
+    "accumulated": lambda it: it.register_post_accumulate_grad_hook(clip_in_place),
+}
+
+
+@pytest.mark.parametrize("kind", HOOKS)
+@pytest.mark.parametrize("is_early", [True, False])
+def test_a_hook_that_changes_one_workers_gradient_is_refused(worker, kind, is_early):
+    model = pt.convert(Model())
+    if is_early:
+        HOOKS[kind](model.top.weight)
+    optimizer = pt.Optimizer(sgd(model), model, worker, workers=2)
+    if not is_early:
+        HOOKS[kind](model.top.weight)
+    with pytest.raises(paceline.InvalidArgument, match="clip_value=X"):
+        train(model, optimizer)
+    assert optimizer.ticket is None
+
+
+@pytest.mark.parametrize(
+    ("hook", "options"),
+    [
+        (HOOKS["tensor"], {}),
+        (HOOKS["tensor"], {"workers": 2, "own_gradients": True}),
+        (lambda it: it.register_hook(torch.clone), {"workers": 2}),
+    ],
+)
+def test_a_hook_is_taken_if_it_is_alone_or_meant_or_changes_nothing(worker, hook, options):
+    def script(model, optimizer):
+        hook(model.top.weight)
+        groups(model, optimizer)
+
+    assert_alike(worker, script, norm=False, **options)
+
+
+def test_a_table_that_is_frozen_before_backward_stands_still(worker):
+    def script(model, optimizer):
+        for at, ids in enumerate(loop(optimizer)):
+            optimizer.zero_grad()
+            loss = loss_of(model.requires_grad_(), ids)
+            (model.user, model.ad)[at % 2].requires_grad_(False)
+            loss.backward()
+            optimizer.step()
+
+    assert_alike(worker, script)
+
+
+@pytest.mark.parametrize(("zeroed", "is_refused"), [("", True), ("0", True), ("1", False)])
+def test_zeros_that_momentum_would_go_on_with_are_refused(worker, zeroed, is_refused):
+    def step(head):
+        next(batches)
+        model.get_submodule(zeroed).zero_grad(set_to_none=False)
+        model[head](torch.ones(2)).sum().backward()
+        optimizer.step()
+
+    model = nn.ModuleList([nn.Linear(2, 1), nn.Linear(2, 1)])
+    optimizer = pt.Optimizer(sgd(model, momentum=0.5), model, worker)
+    batches = iter(optimizer.steps(range(2)))
+    step(0)
+    if is_refused:
+        with pytest.raises(paceline.InvalidArgument, match="set_to_none=False"):
+            step(1)
+    else:
+        step(1)
+
+
+@pytest.mark.parametrize("make", [sgd, partial(sgd, momentum=0.5, weight_decay=0.1)])
+def test_a_gans_second_step_is_told_what_to_write(worker, make):
+    def learn(is_gan):
+        for noise in optimizer.steps([torch.ones(4, 2)] * 2):
+            fake = maker(noise)
+            judge(fake.detach()).mean().backward()
+            if is_gan:
+                optimizer.step()
+            judge(fake).square().mean().backward()
+            optimizer.step()
+
+    maker, judge = nn.Sequential(nn.Linear(2, 2), nn.Linear(2, 2)), nn.Linear(2, 1)
+    model = nn.ModuleList([maker, judge])
+    optimizer = pt.Optimizer(make(model), model, worker)
+    learn(False)
+    with pytest.raises(paceline.InvalidArgument, match="each batch takes one"):
+        learn(True)
