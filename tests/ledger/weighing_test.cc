@@ -37,6 +37,16 @@ class Weighing : public LedgerTest {
     return step;
   }
 
+  // Seven of eight workers take a step, and leave.
+  void LeaveAlone(int64_t bound) {
+    Begin(bound, {"slow", "1", "2", "3", "4", "5", "6", "7"});
+    for (int other = 1; other < 8; ++other) {
+      Push(std::to_string(other), 10, {});
+      Depart(std::to_string(other));
+    }
+    Commit();
+  }
+
   RoundScale Weigh() {
     next_.set_rules(kRules);
     return Commit().scale.value();
@@ -62,8 +72,9 @@ TEST_F(Weighing, APreviewWeighsStepsOfNewSizesAsTheirCommitWill) {
   Push("a", 1, {0});
   Push("b", 4, {0});
   Weigh();
-  const LatestWeights latest = {{Push("a", 6, {0}).member(), 6}};
-  const RoundScale previewed = WeighRound(ledger_, next_, latest);
+  Push("a", 6, {0});
+  FleetDraft fleet(ledger_);
+  const RoundScale previewed = WeighRound(ledger_, next_, fleet);
   EXPECT_EQ(previewed.clock_examples, 10);
   EXPECT_EQ(previewed.share, Weigh().share);
 }
@@ -124,16 +135,16 @@ TEST_F(Weighing, AWeightlessStepTrainsNothing) {
 }
 
 TEST_F(Weighing, AWorkerThatEndsAloneKeepsItsPartOfTheClock) {
-  Begin(3, {"slow"});
-  Push("slow", 10, {}).set_fleet(8);
+  LeaveAlone(3);
+  Push("slow", 10, {});
   const RoundScale scale = Weigh();
   EXPECT_EQ(scale.clock_examples, 80);
   EXPECT_EQ(scale.share, 0.125);
 }
 
 TEST_F(Weighing, ALockstepRoundIsAWholeClockWhateverTheFleetWas) {
-  Begin(kLockstep, {"a"});
-  Push("a", 10, {}).set_fleet(8);
+  LeaveAlone(kLockstep);
+  Push("slow", 10, {});
   EXPECT_EQ(Weigh().clock_examples, 10);
 }
 

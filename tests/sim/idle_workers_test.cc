@@ -179,7 +179,10 @@ TEST_P(Stop, EndsEachLoopOnceAndTheNextLoopTrains) {
 
 INSTANTIATE_TEST_SUITE_P(EveryMode, Stop, testing::Values(kLockstep, 3, kAsync));
 
-class LastRank : public WorkerStory, public testing::WithParamInterface<int64_t> {};
+class LastRank : public WorkerStory, public testing::WithParamInterface<int64_t> {
+ protected:
+  LastRank() { plan_.habits.even_batches = true; }
+};
 
 TEST_P(LastRank, WeighsItsStepsAsTheOthersDidUntilItHasTakenAsMany) {
   plan_.bound = GetParam();
@@ -208,9 +211,11 @@ TEST_P(LastRank, CountsWhileItLoadsAndMakesUpForItsLateStart) {
   EXPECT_EQ(worker(1).last_saved().fleet, 2);
 
   worker(1).Kill();
-  Worker& restarted = job_->StartWorker("w2", plan_.habits);
-  Await("a restarted worker's steps", [&] { return restarted.saved() > 10; });
-  EXPECT_LE(restarted.last_saved().fleet, 1);
+  Await(
+      "its death", [&] { return deaths() > 0; }, 30s);
+  Worker& stranger = job_->StartWorker("stranger", plan_.habits);
+  Await("another script's steps", [&] { return stranger.saved() > 10; });
+  EXPECT_LE(stranger.last_saved().fleet, 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(OutsideLockstep, LastRank, testing::Values(3, kAsync));

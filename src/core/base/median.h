@@ -13,4 +13,12 @@ T LowerMedian(std::vector<T> values) {
   return *median;
 }
 
+// Likewise, the higher.
+template <typename T>
+T UpperMedian(std::vector<T> values) {
+  const auto median = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
+}
+
 }  // namespace paceline

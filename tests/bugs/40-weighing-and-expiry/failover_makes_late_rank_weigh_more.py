@@ -13,7 +13,6 @@ Cause: src/core/protocol/coordinator/fleet_gauge.cc. `start_` lives only in the 
   so its successor sends no `first_clock`.
 """
 
-# Open: wrong answer.
 import os
 import signal
 import tempfile

@@ -14,7 +14,6 @@ Cause: src/core/protocol/client/membership.cc, NextClockAfter, skips to the ledg
   the fleet lags. Only a tower's waves mend that.
 """
 
-# Open: broken promise.
 import threading
 import time
 

@@ -16,7 +16,6 @@ Cause: src/core/protocol/client/fleet_history.h. Each worker builds the history 
   size.
 """
 
-# Open: wrong answer.
 # Variants: --all-left
 import sys
 import time

@@ -14,7 +14,6 @@ Cause: src/core/protocol/client/membership.cc. FleetHistory and `own_clock_` liv
   worker's process, and a new one knows only the fleet of the moment.
 """
 
-# Open: wrong answer.
 import multiprocessing
 import time
 

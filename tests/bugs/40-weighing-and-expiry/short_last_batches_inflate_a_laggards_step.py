@@ -15,7 +15,6 @@ Cause: src/core/protocol/ledger/weighing.cc, WeightOfClock, adds up each worker'
   whatever clock that step was of.
 """
 
-# Open: wrong answer.
 import paceline
 
 from verdict import CONTROL, conclude

@@ -18,7 +18,6 @@ Cause: src/core/protocol/ledger/weighing.cc. WeighRound adds `step.fleet() - liv
   after a weightless step, and marks the worker active.
 """
 
-# Open: wrong answer.
 # Variants: --once-weighed
 import sys
 import threading

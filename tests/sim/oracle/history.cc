@@ -97,7 +97,7 @@ void History::Park(MemberId member) {
 
 void History::SaveSteps(const pb::Manifest& manifest, State& state) {
   Rows sum;
-  std::vector<const PushedStep*> saved;
+  std::vector<PushedStep*> saved;
   std::set<int64_t> trained;
   std::set<double> clip_norms;
   double examples = 0;
@@ -133,7 +133,13 @@ void History::SaveSteps(const pb::Manifest& manifest, State& state) {
     MemberId& newest = crowded_out[table->second.name()];
     newest = std::max(newest, departure.member());
   }
+  weights_.BeforeCommit(manifest, ledger_);
   const RoundEffect effect = ledger_.Apply(manifest, squares);
+  weights_.AfterCommit(manifest, ledger_, effect);
+  for (PushedStep* pushed : saved) {
+    if (pushed->examples > 0)
+      pushed->fleet = effect.scale.value().clock_examples / static_cast<double>(pushed->examples);
+  }
   state.model.CountTraining(trained);
   if (examples > 0) {
     const double clip = state.model.Clip(squares.of_sums(), effect.scale.value().share, clip_norms);
@@ -191,7 +197,6 @@ void History::SaveStep(const pb::Step& step, PushedStep& pushed, State& state) {
             "clock {} of {} outlived table {}", clock, name, table);
   }
   pushed.saved_at = latest();
-  pushed.fleet = step.fleet();
   saved.emplace_back(step.member(), clock);
   live->second = step.next_clock();
   state.lowest_step = std::min(state.lowest_step, clock);

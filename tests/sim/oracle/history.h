@@ -9,6 +9,7 @@
 #include "core/protocol/ledger/ledger.h"
 #include "sim/oracle/barrier_oracle.h"
 #include "sim/oracle/reference_model.h"
+#include "sim/oracle/weight_oracle.h"
 #include "sim/world/world.h"
 
 namespace paceline::sim {
@@ -28,7 +29,7 @@ struct PushedStep {
   bool rounded = false;  // It allows that, for kWeights.
 
   Version saved_at = 0;
-  uint32_t fleet = 0;      // That it was weighed in.
+  double fleet = 0;        // It was weighed as one of so many steps like it.
   bool set_aside = false;  // It was open at a pause, so its worker may have been parked.
   bool reported_dropped = false;
 };
@@ -105,6 +106,7 @@ class History {
   World& world_;
   Ledger ledger_;
   BarrierOracle barriers_{world_};
+  WeightOracle weights_{world_};
   std::vector<State> states_{1};
   std::map<StepId, PushedStep> steps_;
   std::map<std::string, std::vector<StepId>> saved_by_name_;

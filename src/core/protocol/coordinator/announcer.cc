@@ -96,6 +96,7 @@ void Announcer::SendView(Client& client) {
   if (has_acknowledged_) FillLedgerView(tip_, client.beat, *view.mutable_ledger());
   client.viewed_horizon = view.ledger().horizon();
   client.viewed_median = view.ledger().median();
+  client.viewed_upper_median = view.ledger().upper_median();
   for (pb::Outcome& outcome : OutcomesFor(client)) *view.add_outcomes() = std::move(outcome);
   if (client.beat.placement_epoch() < director_.placement().epoch()) {
     message.payload = {director_.placement().After(client.beat.placement_epoch())};

@@ -42,6 +42,7 @@ struct Client {
   Time viewed;
   Clock viewed_horizon = 0;
   Clock viewed_median = 0;
+  Clock viewed_upper_median = 0;
   std::map<uint64_t, Barrier> barriers;  // By command.
 
   Clock named_below = 0;           // Its ready steps below this clock were sent in instalments.
@@ -65,7 +66,6 @@ struct Client {
   std::optional<Time> complains_since;
   std::map<uint32_t, Time> silent_since;  // By shard.
   Time complained_anew;                   // When it began to complain, or added a shard.
-  std::optional<Time> last_live;
   Strikes strikes;
   uint32_t lost_retries = 0;  // The most of any batch. It stops rising once they get long enough.
 

@@ -22,10 +22,7 @@ float MedianOf(const std::vector<Client*>& workers, float (pb::WorkerBeat::*fiel
 }  // namespace
 
 FleetGauge::FleetGauge(Host& host, const Ledger& ledger, ClientRoster& clients)
-    : host_(host),
-      ledger_(ledger),
-      clients_(clients),
-      was_empty_(ledger.live().empty() && ledger.parked().empty()) {}
+    : host_(host), ledger_(ledger), clients_(clients) {}
 
 void FleetGauge::Review() {
   std::vector<Client*> live;
@@ -35,7 +32,6 @@ void FleetGauge::Review() {
   }
   MeasurePace(live);
   MeasureSharedDelay(live);
-  MeasureSize(live);
 }
 
 void FleetGauge::MeasurePace(const std::vector<Client*>& live) {
@@ -59,32 +55,6 @@ void FleetGauge::MeasureSharedDelay(const std::vector<Client*>& live) {
   }
   const Duration shared = silences.empty() ? usual : std::max(LowerMedian(silences), usual);
   allowance_ = timing::kAllowancePerSharedDelay * (shared - usual);
-}
-
-// A parked worker counts for as long as a slow starter would have been waited for.
-void FleetGauge::MeasureSize(const std::vector<Client*>& live) {
-  const Time now = host_.Now();
-  const Time lately = now - FromSeconds(ledger_.state().settings().start_timeout());
-  size_ = 0;
-  for (Client* client : live) {
-    client->last_live = now;
-    if (clients_.IsPresent(*client)) ++size_;
-  }
-  for (const Ledger::Member member : ledger_.parked()) {
-    Client& client = clients_.Of(ledger_.record(member));
-    if (!client.last_live) client.last_live = now;
-    if (clients_.IsPresent(client) && *client.last_live > lately) ++size_;
-  }
-  const bool empty = live.empty() && ledger_.parked().empty();
-  const bool waits_to_start = !ledger_.state().started();
-  if (std::exchange(was_empty_, empty) || waits_to_start) start_ = {now, ledger_.state().minimum()};
-  if (start_ && start_->at < lately) start_.reset();
-}
-
-void FleetGauge::FillView(pb::View::Fleet& fleet) const {
-  fleet.set_size(size_);
-  fleet.set_front(ledger_.state().highest_next_clock());
-  if (start_) fleet.set_first_clock(start_->clock);
 }
 
 }  // namespace paceline

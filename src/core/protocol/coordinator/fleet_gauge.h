@@ -1,12 +1,10 @@
 #pragma once
 
-#include <optional>
-
 #include "core/protocol/coordinator/client_roster.h"
 
 namespace paceline {
 
-// Measures the fleet as a whole, which is what each worker is judged and weighed against.
+// Measures the fleet as a whole, which is what each worker is judged against.
 class FleetGauge {
  public:
   FleetGauge(Host& host, const Ledger& ledger, ClientRoster& clients);
@@ -19,17 +17,10 @@ class FleetGauge {
   Duration cycle() const { return cycle_; }
   // The lateness that a delay of the whole fleet excuses.
   Duration allowance() const { return allowance_; }
-  void FillView(pb::View::Fleet& fleet) const;
 
  private:
-  struct Start {
-    Time at;
-    Clock clock;
-  };
-
   void MeasurePace(const std::vector<Client*>& live);
   void MeasureSharedDelay(const std::vector<Client*>& live);
-  void MeasureSize(const std::vector<Client*>& live);
 
   Host& host_;
   const Ledger& ledger_;
@@ -38,9 +29,6 @@ class FleetGauge {
   float pace_seconds_ = 0;
   Duration cycle_{};
   Duration allowance_{};
-  uint32_t size_ = 0;
-  bool was_empty_;
-  std::optional<Start> start_;  // While the present run is new enough for latecomers to belong.
 };
 
 }  // namespace paceline

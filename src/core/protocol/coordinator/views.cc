@@ -17,6 +17,7 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
   *view.mutable_terms() = TermsSince(state.terms(), beat.seen_version());
   view.set_minimum(state.minimum());
   view.set_median(state.median());
+  view.set_upper_median(state.upper_median());
   view.set_horizon(state.horizon());
   *view.mutable_schedule() = state.schedule();
   view.set_window(state.settings().window());
@@ -50,6 +51,7 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
   if (worker == nullptr)
     return view.set_forgotten_since(ledger.ForgottenSince(beat.worker().name()));
   *view.mutable_worker() = *worker;
+  view.mutable_worker()->clear_part();
   // A parked worker is in no pass, but waits for the end of one, or for items that come back to it.
   const std::string& name = worker->pass().empty() ? beat.worker().pass() : worker->pass();
   if (name.empty()) return;
@@ -74,7 +76,9 @@ bool ClocksConcern(const Client& client, const Ledger& ledger) {
   const Clock upcoming = std::max(worker.wanted_clock(), state.median()) + 1;
   const bool near_gate =
       upcoming > client.viewed_horizon && state.horizon() > client.viewed_horizon;
-  const bool would_skip = state.median() > std::max(worker.wanted_clock(), client.viewed_median);
+  const bool would_skip =
+      state.median() > std::max(worker.wanted_clock(), client.viewed_median) ||
+      state.upper_median() > std::max(worker.wanted_clock() + 1, client.viewed_upper_median);
   return near_gate || would_skip;
 }
 

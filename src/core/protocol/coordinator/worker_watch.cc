@@ -371,7 +371,6 @@ void WorkerWatch::KeepOut(bool fleet_is_working) {
 void WorkerWatch::FillView(const Client& client, pb::View& view) const {
   view.set_pace_seconds(fleet_.pace_seconds());
   if (!client.beat.has_worker()) return;
-  fleet_.FillView(*view.mutable_fleet());
   companies_.FillView(client, *view.mutable_fleet());
   usher_.FillView(client, *view.mutable_fleet());
   view.mutable_fleet()->set_park(client.asked_to_park &&

@@ -11,6 +11,8 @@
 #include "core/protocol/ledger/clipping.h"
 #include "core/protocol/ledger/ended_members.h"
 #include "core/protocol/ledger/fault.h"
+#include "core/protocol/ledger/fleet.h"
+#include "core/protocol/ledger/former_fleet.h"
 #include "core/protocol/ledger/lineage.h"
 #include "core/protocol/ledger/loss_scaling.h"
 #include "core/protocol/ledger/meetings.h"
@@ -129,7 +131,9 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
     NoteScales(state_, manifest);
     std::set<TableId> skipped = SkippedTables(state_, manifest);
     CountTraining(manifest, !skipped.empty());
-    effect.scale = WeighRound(*this, manifest);
+    FleetDraft fleet(*this);
+    effect.scale = WeighRound(*this, manifest, fleet);
+    if (state_.rules() >= kRulesWithTurns) std::move(fleet).MoveInto(state_);
     for (const TableId id : skipped) effect.scale->tables.erase(id);
     effect.scale->skipped = std::move(skipped);
     for (const pb::TableRecord& table : state_.tables()) {
@@ -174,10 +178,8 @@ void Ledger::ApplySteps(const pb::Manifest& manifest) {
     worker.set_next_clock(step.next_clock());
     worker.set_has_pushed(true);
     if (step.has_loss_scale()) worker.set_scales_loss(true);
-    MarkActive(worker, state_);
-    // An empty step leaves the worker's part in a clock's weight as it was.
     const uint64_t weight = WeightOf(step, state_.shards());
-    if (weight > 0 || UnderFirstRules()) worker.set_last_examples(weight);
+    NoteStepAsBefore(worker, weight, state_);
     if (weight > 0 && state_.rules() >= kRulesWithSteppedAt) state_.set_stepped_at(version());
     if (TouchesAny(step.untouched(), state_.shards()) && state_.rules() >= kRulesWithAllWrites) {
       state_.set_stepped_at(version());
@@ -266,6 +268,7 @@ void Ledger::Depart(const pb::Departure& departure) {
   LeavePass(worker);
   if (HasGone(worker)) ForgetScaler(state_, worker);
   if (!HasGone(worker)) {
+    NoteParking(state_, worker);
     parked_.insert(std::ranges::lower_bound(parked_, id, {}, &Member::id), member);
   } else if (!departure.death().empty()) {
     Note("death", fmt::format("{} declared dead at clock {}: {}", worker.name(),
@@ -299,6 +302,7 @@ void Ledger::ApplyJoins(const pb::Manifest& manifest) {
     if (worker.state() == pb::WorkerRecord::DEAD && !worker.rolled_back()) {
       Note("rejoin", join.name() + " rejoined");
     }
+    JoinFleet(*this, state_, worker, join, unix_millis_);
     if (worker.session() != join.session()) ForgetScaler(state_, worker);
     if (!is_new && worker.session() != join.session()) NoteEnded(state_, worker);
     if (worker.session() != join.session()) worker.clear_attendance();
@@ -317,7 +321,7 @@ void Ledger::ApplyJoins(const pb::Manifest& manifest) {
     worker.set_default_name(join.default_name());
     worker.set_state(pb::WorkerRecord::LIVE);
     worker.set_has_pushed(false);
-    MarkActive(worker, state_);
+    MarkActiveAsBefore(worker, state_);
     // A name never saves two steps at one clock.
     worker.set_next_clock(std::max(state_.median(), worker.next_clock()));
     live_.push_back({worker.member(), place});
@@ -336,6 +340,7 @@ void Ledger::MeasureClocks() {
   if (live_.empty()) {
     state_.set_minimum(std::max(state_.minimum(), state_.highest_clock() + 1));
     state_.set_median(state_.minimum());
+    state_.clear_upper_median();
     return;
   }
   std::vector<Clock> clocks;
@@ -345,6 +350,7 @@ void Ledger::MeasureClocks() {
   Insist(minimum >= state_.minimum(), "the minimum never falls");
   state_.set_minimum(minimum);
   state_.set_highest_next_clock(highest);
+  if (state_.rules() >= kRulesWithTurns) state_.set_upper_median(UpperMedian(clocks));
   state_.set_median(LowerMedian(std::move(clocks)));
 }
 

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "core/protocol/ledger/clipping.h"
+#include "core/protocol/ledger/fleet.h"
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/ledger/pass_files.h"
 #include "core/protocol/ledger/pass_queue.h"
@@ -216,6 +217,7 @@ void Ledger::TakeOver(const pb::LedgerState& saved, RoundEffect& effect) {
   state_.set_minimum(
       std::max({state_.minimum(), Boundary(), saved.minimum(), saved.highest_clock() + 1}));
   state_.set_highest_clock(std::max(state_.highest_clock(), saved.highest_clock()));
+  RestoreFleet(state_, saved);
   state_.set_progress(saved.progress());
   if (state_.rules() >= kRulesWithAllWrites)
     state_.set_stepped_at(HoldsAnyStep(saved) ? version() : 0);
@@ -256,6 +258,7 @@ void Ledger::RestorePosition(const pb::WorkerRecord& saved) {
   if (saved.has_cursor()) worker.set_cursor(saved.cursor());
   worker.set_trained_below(saved.trained_below());
   worker.set_trained_by(saved.trained_by());
+  RestoreTurn(state_, worker, saved);
 }
 
 // Only its cursor goes on. It joins afresh, at the same clock as everyone else.

@@ -61,6 +61,8 @@ constexpr uint32_t kRulesWithWavesInTurn = 9;
 constexpr uint32_t kRulesWithPlainExtensions = 9;
 // A file that a log offers again ends the warning that it could not be read.
 constexpr uint32_t kRulesWithMendedLogs = 9;
+// The ledger keeps the fleet that weighs each step, and both of its middle clocks.
+constexpr uint32_t kRulesWithTurns = 9;
 constexpr uint32_t kRules = 9;
 
 }  // namespace paceline

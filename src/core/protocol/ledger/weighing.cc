@@ -9,6 +9,7 @@
 
 #include "core/model/optimizer.h"
 #include "core/model/table_set.h"
+#include "core/protocol/ledger/former_fleet.h"
 #include "core/protocol/ledger/rules.h"
 #include "core/protocol/ledger/tables.h"
 #include "core/protocol/wire/shard_set.h"
@@ -87,33 +88,6 @@ std::map<TableId, TableScale> ScaleTables(const pb::LedgerState& state,
   return by_id;
 }
 
-// It counts for as long as a parked worker would. Time alone would take a slow fleet for idle.
-bool IsIdle(const pb::WorkerRecord& worker, const pb::LedgerState& state) {
-  constexpr double kClocksMissed = 4;
-  const auto millis = static_cast<double>(state.pins().millis() - worker.active_millis());
-  return state.rules() >= kRulesWithCappedShares &&
-         state.progress() - worker.active_progress() > kClocksMissed &&
-         millis / 1000 > state.settings().start_timeout();
-}
-
-// Workers that have yet to push, or have finished already, count as the mean of the others.
-double WeightOfClock(const Ledger& ledger, double fleet, const LatestWeights& latest) {
-  double weight = 0;
-  double counted = 0;
-  for (const Ledger::Member member : ledger.live()) {
-    const pb::WorkerRecord& worker = ledger.record(member);
-    if (IsIdle(worker, ledger.state())) {
-      --fleet;
-      continue;
-    }
-    if (!worker.has_pushed()) continue;
-    const auto newer = latest.find(member.id);
-    weight += static_cast<double>(newer != latest.end() ? newer->second : worker.last_examples());
-    ++counted;
-  }
-  return counted > 0 ? weight * (fleet / counted) : 0;
-}
-
 }  // namespace
 
 uint64_t WeightOf(const pb::Step& step, uint32_t shards) {
@@ -122,22 +96,16 @@ uint64_t WeightOf(const pb::Step& step, uint32_t shards) {
   return TouchesAny(step.untouched(), shards) ? 1 : 0;
 }
 
-void MarkActive(pb::WorkerRecord& worker, const pb::LedgerState& state) {
-  if (state.rules() < kRulesWithCappedShares) return;
-  worker.set_active_progress(state.progress());
-  worker.set_active_millis(state.pins().millis());
-}
-
-RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest,
-                      const LatestWeights& latest) {
+RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest, FleetDraft& fleet) {
   const pb::LedgerState& state = ledger.state();
-  const auto live = static_cast<double>(ledger.live().size());
+  const double of_fleet = state.rules() >= kRulesWithTurns
+                              ? fleet.Add(manifest)
+                              : ClockExamplesAsBefore(ledger, manifest);
   StepsByLikeness steps;
   double total = 0;
   double aged = 0;
   double towers_aged = 0;
   double foreseen = 0;
-  double absent = 0;
   for (const pb::Step& step : manifest.steps()) {
     const auto weight = static_cast<double>(WeightOf(step, state.shards()));
     if (weight == 0) continue;
@@ -145,7 +113,6 @@ RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest,
     AlikeSteps& alike = steps.try_emplace(LikenessOf(step), AlikeSteps{&step}).first->second;
     alike.weight += weight;
     alike.scaled_weight += weight * (step.has_lr_scale() ? step.lr_scale() : 1);
-    absent += weight * std::max(step.fleet() - live, 0.0);
     if (step.has_read_progress()) {
       const auto age_of = [&](double read) {
         return std::clamp(state.progress() - read, 0.0, state.progress());
@@ -162,10 +129,7 @@ RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest,
   scale.sketches_counts = state.rules() < kRulesWithExactCounts;
   if (total == 0) return scale;
   const bool lockstep = manifest.steps(0).bound() == kLockstep;
-  const double clock_weight =
-      lockstep ? total : WeightOfClock(ledger, live + absent / total, latest);
-  // No worker has more than a window of steps in a round, whatever their sizes.
-  scale.clock_examples = std::max(clock_weight, total / state.settings().window());
+  scale.clock_examples = lockstep ? total : of_fleet;
   scale.share = total / scale.clock_examples;
   scale.age = lockstep ? 0 : aged / total;
   if (!lockstep && towers_aged < aged) scale.dense_age = towers_aged / total;

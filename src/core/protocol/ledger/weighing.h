@@ -5,6 +5,7 @@
 
 #include "core/model/round_scale.h"
 #include "core/model/table_set.h"
+#include "core/protocol/ledger/fleet.h"
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/ledger/tables.h"
 
@@ -25,14 +26,7 @@ void ForEachPushedTable(const pb::LedgerState& state, const pb::Step& step, cons
   for (uint32_t number = 0; number < count; ++number) visit_known(number);
 }
 
-// Call for a worker's join and for each of its steps. One that idles counts in no clock's weight.
-void MarkActive(pb::WorkerRecord& worker, const pb::LedgerState& state);
-
-// The weight of each worker's latest step, where the ledger has yet to apply that.
-using LatestWeights = absl::flat_hash_map<MemberId, uint64_t>;
-
-// `ledger` has applied the manifest's steps and nothing else of it, or else they are in `latest`.
-RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest,
-                      const LatestWeights& latest = {});
+// `ledger` has applied at most the manifest's steps. They are added to `fleet`.
+RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest, FleetDraft& fleet);
 
 }  // namespace paceline

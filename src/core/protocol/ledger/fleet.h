@@ -1,0 +1,48 @@
+// Who trains, and so how many examples make a clock outside lockstep.
+//
+// A worker's steps with weight take turns 0, 1, 2 and so on, at any clocks. A clock is one usual
+// batch of each worker that trains now. But if any worker took a step's turn in a larger fleet, the
+// step is weighed by that fleet's clock. So a rank that trains its own data late, when the others
+// have left, weighs each example as they did. See journal/one-weight-for-each-example.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "core/protocol/ledger/ledger.h"
+
+namespace paceline {
+
+// The fleet as it will be after some steps that the ledger has not counted in it yet.
+class FleetDraft {
+ public:
+  explicit FleetDraft(const Ledger& ledger) : ledger_(ledger), fleet_(ledger.state().fleet()) {}
+
+  // Counts the round's steps. Returns the examples of their clocks: the mean, by their weights.
+  double Add(const pb::Manifest& round);
+  // `state` is the ledger's.
+  void MoveInto(pb::LedgerState& state) &&;
+
+ private:
+  uint64_t TakeTurn(const pb::Step& step, pb::FleetPart& part, uint64_t& front);
+  pb::FleetRecord::Span Present() const;
+
+  const Ledger& ledger_;
+  pb::FleetRecord fleet_;
+  absl::flat_hash_map<MemberId, pb::FleetPart> changed_;
+};
+
+// Whether a live worker whose last step was at that progress and time has stopped training.
+bool HasIdledSince(double progress, int64_t millis, const pb::LedgerState& state);
+
+// `worker` is as it was before the join. `state` is the ledger's.
+void JoinFleet(const Ledger& ledger, pb::LedgerState& state, pb::WorkerRecord& worker,
+               const pb::Join& join, int64_t unix_millis);
+void NoteParking(const pb::LedgerState& state, pb::WorkerRecord& worker);
+
+// Takes the fleet back to a checkpoint's, and every worker to its first turn,
+void RestoreFleet(pb::LedgerState& state, const pb::LedgerState& saved);
+// and then one that the checkpoint knows to its turn there.
+void RestoreTurn(const pb::LedgerState& state, pb::WorkerRecord& worker,
+                 const pb::WorkerRecord& saved);
+
+}  // namespace paceline
