@@ -63,16 +63,21 @@ fi
 exec 9>"$folder/lock"
 flock --nonblock --conflict-exit-code 75 9 || (($? != 75)) || { echo "another run is using $folder" >&2 && exit 1; }
 
-# Nobody chose to start a requeued run, so nobody has given up what the one before could not save.
+# A run may have been queued before the last one failed, so its start gives up none of that one's steps.
 unsaved=$folder/unsaved
+given_up=$folder/given-up
 if [[ -e $unsaved ]]; then
-  cat "$unsaved" >&2
-  if ((${SLURM_RESTART_COUNT:-0} > 0)) && [[ ${PACELINE_REQUEUE_ANYWAY:-} != 1 ]]; then
-    echo "Then, or to do without those steps, submit the job again. With PACELINE_REQUEUE_ANYWAY=1 a requeued run goes on from the newest checkpoint" >&2
+  if ((${SLURM_RESTART_COUNT:-0} == 0)) || [[ ${PACELINE_REQUEUE_ANYWAY:-} != 1 ]]; then
+    cat "$unsaved" >&2
+    echo "No run starts until $unsaved is removed. Remove it once those steps are saved, or to give them up, and submit the job again. With PACELINE_REQUEUE_ANYWAY=1 a requeued run gives them up by itself" >&2
     exit 1
   fi
+  mv "$unsaved" "$given_up"
+fi
+if [[ -e $given_up ]]; then
+  cat "$given_up" >&2
   echo "This run goes on from the newest checkpoint" >&2
-  rm "$unsaved"
+  rm "$given_up"
 fi
 
 # Allocations may share a node, so each takes 200 ports of which no node listens on any.
@@ -129,8 +134,11 @@ setsid srun "${on_each_node[@]}" --whole --no-kill --kill-on-bad-exit=0 --wait=0
   --output="${run//%/%%}/%N.log" bash -c "$(declare -f serve); serve \"\$@\"" serve "$verdict" "$data" "$durable" &
 servers=$!
 
-rescue="To save it, run 'paceline host --job $run/job --name NODE' on each, then 'paceline checkpoint $checkpoints --keep 3 --job $run/job'"
-[[ ${PACELINE_SCRATCH_IS_LOST:-} != 1 ]] || rescue="That folder ends with the run, as PACELINE_SCRATCH_IS_LOST says, so only the checkpoints are left"
+rescue="To save it, run 'paceline host --job $run/job --name NODE' on each, then 'paceline checkpoint $checkpoints --keep 3 --job $run/job && rm $unsaved'"
+if [[ ${PACELINE_SCRATCH_IS_LOST:-} == 1 ]]; then
+  rescue="That folder ends with the run, as PACELINE_SCRATCH_IS_LOST says, so only the checkpoints are left"
+  unsaved=$given_up
+fi
 fate=delete
 # shellcheck disable=SC2317  # The trap calls it.
 finish() {

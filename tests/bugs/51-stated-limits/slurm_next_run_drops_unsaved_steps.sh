@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # A Slurm run ends without a last checkpoint, so an acknowledged step is only on the node's scratch disk.
-# The next run goes on without it, and ends well. In the control the last checkpoint is saved.
+# The next run must not go on without it, until it is rescued as the log says, or given up.
+# In the control the last checkpoint is saved.
 # Promise: P1 (docs/promises.md)
-# Open: lost data.
+# Variants: --give-up --scratch-is-lost
 # shellcheck disable=SC2317  # Conditions are called by name.
 
 script=$(realpath -e "deploy/slurm/paceline.sbatch") || exit 2
@@ -43,8 +44,26 @@ run() {
   within 240 has_ended
   cat run.log
 }
-run "${1:---spoil}"
+[[ ${1:-} != --scratch-is-lost ]] || export PACELINE_SCRATCH_IS_LOST=1
+if [[ ${1:-} == --control ]]; then run --first; else run --spoil; fi
 grep -q 'steps: 1' run.log || exit 2
 rm -f model/checkpoints/index
 run --next
-if grep -q 'steps: 1' run.log; then exit 10; fi
+case ${1:-} in
+  --control) grep -q 'steps: 2' run.log && exit 0 || exit 10 ;;
+  --scratch-is-lost) grep -q 'steps: 1' run.log && grep -q 'without a last checkpoint' run.log && exit 0 || exit 10 ;;
+esac
+if grep -q 'steps:' run.log; then exit 10; fi
+scontrol show job "$id" | grep -q JobState=FAILED || exit 10
+if [[ ${1:-} == --give-up ]]; then
+  rm "$(grep -oP 'No run starts until \K\S+' run.log)" || exit 10
+  expected=1
+else
+  bash -c "exec $(grep -oP "run '\K[^']+(?=NODE)" run.log) n1" &>host.log &
+  host=$!
+  bash -c "$(grep -oP "then '\K[^']+" run.log | sed 's/ --keep/ --timeout 120&/')" || exit 10
+  kill "$host" && wait "$host"
+  expected=2
+fi
+run --last
+grep -q "steps: $expected" run.log || exit 10
