@@ -14,6 +14,11 @@ namespace fs = std::filesystem;
 
 namespace {
 
+// Either folder says that all of etcd's files must go. Without it, a crash could leave an older log
+// file to be taken for the last.
+constexpr const char* kDeleting = "deleting";
+constexpr const char* kSettingAside = "setting-aside";
+
 // A file with several names may be locked by the etcd of the folder that this one was copied from.
 bool IsLocked(const fs::path& file) {
   try {
@@ -51,16 +56,26 @@ void EtcdFolder::Clear(const RecordFloor& floor) {
   Claim();
   RequireIdle();
   WritePrivateFile(path_ / kStandingFile, ToString(StoredStanding{job_id_, floor}));
+  if (!exists(path_ / "member")) return;
+  OpenFolder(path_ / (std::exchange(holds_more_, false) ? kSettingAside : kDeleting));
+  FinishClearing();
+}
+
+void EtcdFolder::FinishClearing() const {
+  const bool is_kept = exists(path_ / kSettingAside);
+  const fs::path unfinished = path_ / (is_kept ? kSettingAside : kDeleting);
+  if (!exists(unfinished)) return;
   const fs::path files = path_ / "member";
-  if (!exists(files)) return;
-  // In one step, or a crash could leave an older log file to be taken for the last.
-  const fs::path aside = path_ / (holds_more_ ? fmt::format("set-aside-{:x}", RandomId()) : "old");
-  remove_all(aside);
-  Rename(files, aside);
-  if (std::exchange(holds_more_, false)) {
+  if (is_kept) {
+    if (exists(files)) MoveFolder(files, unfinished);
+    const fs::path aside = path_ / fmt::format("set-aside-{:x}", RandomId());
+    Rename(unfinished, aside);
     spdlog::warn("not all of {} could be read. It is kept as {}", files.string(), aside.string());
-  } else {
-    remove_all(aside);
+    return;
+  }
+  for (const fs::path& folder : {files, unfinished}) {
+    remove_all(folder);
+    File::SyncFolder(path_);
   }
 }
 
@@ -77,6 +92,7 @@ StoredStanding EtcdFolder::Claim() {
   StoredStanding stored = exists(file) ? ParseStanding(ReadFile(file)) : StoredStanding();
   if (stored.job_id.empty() || stored.job_id == job_id_ ||
       std::ranges::count(former_ids_, stored.job_id) > 0) {
+    FinishClearing();
     return stored;
   }
   Refuse("the etcd data of the job " + stored.job_id);

@@ -31,6 +31,7 @@ class EtcdFolder {
   void Clear(const RecordFloor& floor);
 
  private:
+  void FinishClearing() const;
   [[noreturn]] void Refuse(const std::string& whose);
 
   const std::filesystem::path path_;

@@ -6,8 +6,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <system_error>
+#include <vector>
 
 #include "paceline/errors.h"
 
@@ -117,7 +119,7 @@ bool File::IsMarkedByAnother() const {
   return whole.l_type != F_UNLCK;
 }
 
-void File::Hold() const { TEMP_FAILURE_RETRY(flock(descriptor_, LOCK_SH)); }
+bool File::Hold() const { return TEMP_FAILURE_RETRY(flock(descriptor_, LOCK_SH)) == 0; }
 
 bool File::ExcludeHolders() const {
   return flock(descriptor_, LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
@@ -187,6 +189,21 @@ void Rename(const fs::path& from, const fs::path& to) {
         fmt::format("cannot rename {} to {}: {}", from.string(), to.string(), error.message()));
   }
   File::SyncFolder(fs::absolute(to).parent_path());
+}
+
+void MoveFolder(const fs::path& from, const fs::path& to, std::string_view last) {
+  CreateFolder(to);
+  std::vector<fs::path> entries(fs::directory_iterator(from), {});
+  std::ranges::partition(entries, [&](const fs::path& entry) { return entry.filename() != last; });
+  for (const fs::path& entry : entries) {
+    if (is_directory(symlink_status(entry))) {
+      MoveFolder(entry, to / entry.filename());
+    } else {
+      Rename(entry, to / entry.filename());
+    }
+  }
+  fs::remove(from);
+  File::SyncFolder(fs::absolute(from).parent_path());
 }
 
 }  // namespace paceline

@@ -39,8 +39,8 @@ class File {
   void Mark() const;
   bool IsMarkedByAnother() const;
   // Any number of Files may hold one, or a single File keep them all waiting. That fails while
-  // there is a holder. On a file system without locks neither has any effect.
-  void Hold() const;
+  // there is a holder. On a file system without locks neither has any effect, and Hold is false.
+  bool Hold() const;
   bool ExcludeHolders() const;
   // Locks a draft of `destination`. Throws InvalidArgument if another writer has it. On a file
   // system without locks it makes the draft's ClaimFile instead, which a killed writer leaves.
@@ -82,5 +82,10 @@ class PartialFile {
 // Creates the folder if need be. What either does survives a power cut once it returns.
 File OpenFolder(const std::filesystem::path& folder);
 void Rename(const std::filesystem::path& from, const std::filesystem::path& to);
+// Moves all that is in one folder into another, and removes the first. It goes file by file, since
+// overlayfs cannot rename a folder of a container's image. A second call finishes one that was cut
+// short. The file `last` goes after the others.
+void MoveFolder(const std::filesystem::path& from, const std::filesystem::path& to,
+                std::string_view last = "");
 
 }  // namespace paceline

@@ -13,7 +13,6 @@ Cause: src/admin/local_cluster/etcd_folder.cc, EtcdFolder::Clear. From reading,
   Checkpoint::RemoveUnlessHeld has the same rename
 """
 
-# Open: broken promise.
 import os
 
 import verdict
