@@ -135,6 +135,39 @@ TEST_F(TakeTest, ASeriesSparesACheckpointWhileItIsRead) {
   EXPECT_FALSE(exists(first));
 }
 
+TEST_F(TakeTest, ASeriesSparesTheCheckpointOfARollbackThatHasNoLock) {
+  StartCluster({.shards = 1, .replicas = 1});
+  const fs::path series = scratch() / "series";
+  const Checkpoint first = AddToSeries(AccessTo(job()), series, 1);
+  {
+    const auto hold = first.HoldForRollback();
+    AddToSeries(AccessTo(job()), series, 1);
+    EXPECT_NO_THROW(first.Verify());
+  }
+  AddToSeries(AccessTo(job()), series, 1);
+  EXPECT_EQ(std::distance(fs::directory_iterator(series), {}), 1);
+}
+
+TEST_F(TakeTest, ARollbackThatHasLostItsLockHoldsNothing) {
+  StartCluster({.shards = 1, .replicas = 1});
+  const fs::path series = scratch() / "series";
+  AddToSeries(AccessTo(job()), series, 1);
+  const auto left_by_a_kill = OpenCheckpoint(series).HoldForRollback();
+  AddToSeries(AccessTo(job()), series, 1);
+  EXPECT_EQ(std::distance(fs::directory_iterator(series), {}), 1);
+}
+
+TEST_F(TakeTest, ARemovalThatHasBegunRefusesARollbackAndIsFinishedLater) {
+  StartCluster({.shards = 1, .replicas = 1});
+  const fs::path series = scratch() / "series";
+  const Checkpoint first = AddToSeries(AccessTo(job()), series, 1);
+  const Notice removal(first.folder(), Notice::kRemoval);
+  EXPECT_THROW(RestoreCheckpoint(first, AccessTo(job()), RestoreInto::kAnyJob), InvalidArgument);
+  fs::rename(ShardFile(first.folder(), 0), ShardFile(removal.path(), 0));
+  AddToSeries(AccessTo(job()), series, 1);
+  EXPECT_EQ(std::distance(fs::directory_iterator(series), {}), 1);
+}
+
 TEST_F(TakeTest, ASeriesRotatesTheCheckpointsOfJobsThatThisOneGoesOnFrom) {
   const fs::path series = scratch() / "series";
   for (const char* run : {"first", "second", "third"}) {

@@ -1,1 +1,2 @@
-paceline_library(checkpoint paceline_storage paceline_client nlohmann_json::nlohmann_json)
+paceline_library(checkpoint paceline_storage paceline_client paceline_process
+                 nlohmann_json::nlohmann_json)

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "admin/process/process.h"
 #include "core/model/block_layout.h"
 #include "core/model/section_shape.h"
 #include "core/protocol/ledger/ledger.h"
@@ -28,6 +29,20 @@ Section Fitted(Section section, const pb::TableSpec& spec, ShardIndex shard,
                      fmt::format("{}: {}", kForeignFile, error.what()));
   }
   return section;
+}
+
+// On its own machine, the lock tells whether such a rollback still runs.
+std::string RollbackWithLockHere() { return fmt::format("{}-{}", Notice::kRollback, BootId()); }
+
+bool IsHeldWithoutLock(const fs::path& folder) {
+  const std::vector<fs::path> ended = Notice::Find(folder, RollbackWithLockHere());
+  for (const fs::path& notice : Notice::Find(folder, Notice::kRollback)) {
+    if (std::ranges::count(ended, notice) > 0) continue;
+    spdlog::warn("{} stays, since a rollback is loading it. If that has died, remove {}",
+                 folder.string(), notice.string());
+    return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -56,19 +71,40 @@ std::optional<Checkpoint> Checkpoint::TryOpen(const fs::path& folder) {
 
 void Checkpoint::Hold() {
   hold_ = std::make_shared<const File>(folder_ / kIndexName, O_RDONLY);
-  hold_->Hold();
+  if (!hold_->Hold()) hold_.reset();
+}
+
+std::unique_ptr<Notice> Checkpoint::HoldForRollback() const {
+  const fs::path folder = canonical(folder_);
+  if (!folder.filename().string().starts_with(kSeriesPrefix)) return nullptr;
+  std::unique_ptr<Notice> notice;
+  try {
+    notice = std::make_unique<Notice>(folder, hold_ ? RollbackWithLockHere() : Notice::kRollback);
+  } catch (const fs::filesystem_error& error) {
+    if (hold_) return nullptr;
+    RefuseCheckpoint(folder, fmt::format("can neither be locked nor marked as in use ({}), so a "
+                                         "rotation might remove it. Roll back to a copy of it",
+                                         error.code().message()));
+  }
+  for (const fs::path& removal : Notice::Find(folder, Notice::kRemoval)) {
+    RefuseCheckpoint(folder,
+                     fmt::format("is being rotated away. If that command has died, remove {}",
+                                 removal.string()));
+  }
+  return notice;
 }
 
 void Checkpoint::RemoveUnlessHeld(const fs::path& folder, const std::function<bool()>& is_needed) {
-  // What a kill leaves is then a draft, and not half a checkpoint.
-  const fs::path draft = folder.string() + ".partial";
+  std::optional<Notice> removal;
   {
     const File index(folder / kIndexName, O_RDWR);
-    if (!index.ExcludeHolders() || is_needed()) return;
-    fs::remove_all(draft);
-    Rename(folder, draft);
+    if (!index.ExcludeHolders()) return;
+    removal.emplace(folder, Notice::kRemoval);
+    if (IsHeldWithoutLock(folder) || is_needed()) return removal.reset();
+    // With its index, what a kill leaves is removed by the next rotation.
+    MoveFolder(folder, removal->path(), kIndexName);
   }
-  RemoveDraft(draft);
+  RemoveDraft(removal->path());
 }
 
 void Checkpoint::RemoveDraft(const fs::path& draft) {

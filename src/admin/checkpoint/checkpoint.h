@@ -10,6 +10,7 @@
 #include <string>
 
 #include "admin/checkpoint/checkpoint.pb.h"
+#include "admin/checkpoint/notice.h"
 #include "admin/checkpoint/shard_files.h"
 #include "admin/checkpoint/writer.h"
 #include "core/protocol/wire/ids.h"
@@ -27,6 +28,9 @@ class Checkpoint {
 
   // From here on RemoveUnlessHeld spares it, for as long as this object or a copy lives.
   void Hold();
+  // The same for as long as the result lives, also where no lock reaches. Throws InvalidArgument if
+  // it is too late for that, or nothing can keep a rotation away. Null if there is no need.
+  std::unique_ptr<Notice> HoldForRollback() const;
   // `is_needed` is asked once it has no holder, and can get none.
   static void RemoveUnlessHeld(const std::filesystem::path& folder,
                                const std::function<bool()>& is_needed);
@@ -57,9 +61,10 @@ class Checkpoint {
   pb::CheckpointIndex index_;
   uint64_t id_ = 0;
   Catalog catalog_;
-  std::shared_ptr<const File> hold_;
+  std::shared_ptr<const File> hold_;  // Null on a file system without locks.
 };
 
+constexpr const char* kSeriesPrefix = "checkpoint-";
 constexpr const char* kIndexName = "index";
 constexpr const char* kIndexKind = "checkpoint index";
 

@@ -39,6 +39,7 @@ uint64_t Unevenness(const Catalog& catalog, uint32_t shards) {
 }  // namespace
 
 Undone RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access, RestoreInto into) {
+  const auto hold = into == RestoreInto::kEmptyJob ? nullptr : checkpoint.HoldForRollback();
   Operator job(access.path);
   // Damage, and want of room, must show before the job is touched.
   Footprint footprint(job.shards());

@@ -20,13 +20,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kPrefix = "checkpoint-";
 constexpr const char* kDraft = ".partial";
 constexpr const char* kSetAside = ".set-aside";
 
 // They are counted, not named by version: a restored job's versions start again.
 fs::path PathOf(const fs::path& series, uint64_t number, std::string_view suffix = "") {
-  return series / fmt::format("{}{:06}{}", kPrefix, number, suffix);
+  return series / fmt::format("{}{:06}{}", kSeriesPrefix, number, suffix);
 }
 
 std::vector<uint64_t> NumbersIn(const fs::path& series, std::string_view suffix = "") {
@@ -34,7 +33,7 @@ std::vector<uint64_t> NumbersIn(const fs::path& series, std::string_view suffix 
   if (!fs::is_directory(series)) return numbers;
   for (const fs::path& path : fs::directory_iterator(series)) {
     uint64_t number = 0;
-    if (absl::SimpleAtoi(absl::StripPrefix(path.stem().stem().string(), kPrefix), &number) &&
+    if (absl::SimpleAtoi(absl::StripPrefix(path.stem().stem().string(), kSeriesPrefix), &number) &&
         path == PathOf(series, number, suffix)) {
       numbers.push_back(number);
     }
@@ -100,7 +99,7 @@ bool HoldsLostSteps(const Checkpoint& newest, const fs::path& older) {
 bool SetAsideIfLost(const Checkpoint& newest, const fs::path& series, uint64_t number) {
   if (!HoldsLostSteps(newest, PathOf(series, number))) return false;
   const fs::path aside = PathOf(series, number, kSetAside);
-  Rename(PathOf(series, number), aside);
+  MoveFolder(PathOf(series, number), aside, kIndexName);
   spdlog::warn("the job has lost steps that a checkpoint holds. That is kept as {}",
                aside.string());
   return true;
@@ -129,6 +128,7 @@ void RemoveDraftsBelow(const fs::path& series, uint64_t oldest_kept) {
       if (number < oldest_kept) Checkpoint::RemoveDraft(PathOf(series, number, suffix));
     }
   }
+  std::ranges::for_each(Notice::LeftOverIn(series), Checkpoint::RemoveDraft);
 }
 
 }  // namespace

@@ -1,11 +1,10 @@
-"""On a file system without locks, `--keep` removes the checkpoint that a rollback has checked.
-The job is cleared all the same, and the rollback fails.
+"""On a file system without locks, `--keep` removed the checkpoint that a rollback had checked.
+The job was cleared all the same, and the rollback failed.
 
 strace makes every flock fail. It also stops `restore` when that has opened the shard's file, so
 that the rotation comes in between. The control has locks.
 Promise: docs/checkpoints.md (Rolling back): the job is rolled back, or stays as it was
 """
-# Open: lost data.
 
 import os
 import signal
