@@ -53,10 +53,24 @@ struct FolderLock : File {
   explicit FolderLock(const fs::path& folder) : File(folder, O_RDONLY | O_DIRECTORY) { Lock(); }
 };
 
+// Nothing is left that could tell whether the original saved more. Returns why data may be lost.
+std::string GiveUpDeadOriginal(const Job& job, bool is_allowed) {
+  if (!HasMachineMark(job) || !HasOutlivedItsOriginal(job) || IsRunningFromItsFolder(job))
+    return "";
+  std::string loss =
+      "it was copied, or moved to another file system, without `paceline down`, and lacks any "
+      "steps that were saved after that. The original and its nodes are gone";
+  if (is_allowed) return loss;
+  throw InvalidArgument(fmt::format(
+      "{0} may be out of date: {1}. To go on from what it holds, run `paceline down --force --job "
+      "{0}`",
+      job.file.parent_path().string(), loss));
+}
+
 // Returns why data may be lost, or nothing.
 std::string EndLeftBehind(const Job& job, const DownOptions& options) {
   std::vector<Process> processes = LeftBehind(job);
-  if (processes.empty()) return "";
+  if (processes.empty()) return GiveUpDeadOriginal(job, options.force);
   const bool in_memory = job.durability == Durability::kMemory;
   std::string loss;
   try {
@@ -189,11 +203,13 @@ void LocalCluster::RequireDataIfFounded() const {
 }
 
 void LocalCluster::RequireNoneLeftBehind() const {
-  if (LeftBehind(job_).empty()) return;
-  throw InvalidArgument(
-      fmt::format("{0} {1}. `paceline down --job {0}` fetches those from the job's old nodes and "
-                  "stops them, and `paceline up` then starts it here",
-                  path(), MovedWhileRunning(job_)));
+  if (!LeftBehind(job_).empty()) {
+    throw InvalidArgument(
+        fmt::format("{0} {1}. `paceline down --job {0}` fetches those from the job's old nodes and "
+                    "stops them, and `paceline up` then starts it here",
+                    path(), MovedWhileRunning(job_)));
+  }
+  GiveUpDeadOriginal(job_, /*is_allowed=*/false);
 }
 
 void LocalCluster::StartSupervisor() {

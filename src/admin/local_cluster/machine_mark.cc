@@ -61,6 +61,8 @@ void MarkThisMachine(const Job& job) {
   }
 }
 
+bool HasMachineMark(const Job& job) { return !MarksOf(job).empty(); }
+
 void RemoveMachineMarks(const Job& job) {
   for (const fs::path& file : MarksOf(job)) remove(file);
 }

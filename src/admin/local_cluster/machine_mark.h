@@ -10,6 +10,8 @@ namespace paceline {
 void RequireNoOtherMachine(const Job& job);
 void MarkThisMachine(const Job& job);
 
+// Whether the job has been started since its last `down`.
+bool HasMachineMark(const Job& job);
 void RemoveMachineMarks(const Job& job);
 
 }  // namespace paceline

@@ -66,6 +66,11 @@ std::optional<fs::path> OriginalOf(const Job& job) {
   return std::nullopt;
 }
 
+bool HasOutlivedItsOriginal(const Job& job) {
+  const fs::path home = ReadHome(job).path;
+  return !home.empty() && home != canonical(FolderOf(job)) && !IsAtHome(job) && !OriginalOf(job);
+}
+
 void EnterFolder(Job& job) {
   if (!job.IsLocal()) return;
   const fs::path folder = FolderOf(job);

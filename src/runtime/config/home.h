@@ -22,6 +22,8 @@ void RecordHome(const Job& job);
 bool IsAtHome(const Job& job);
 // Another folder that still holds the job, and was its home when this one was copied.
 std::optional<std::filesystem::path> OriginalOf(const Job& job);
+// Whether it is a copy under another name, and the original is gone, as after `mv` across disks.
+bool HasOutlivedItsOriginal(const Job& job);
 
 // Has a local cluster's node run in the job's folder, and name the files there by relative paths.
 // So it follows a rename, and never meets another job's files under the old name.

@@ -1,0 +1,64 @@
+"""`mv` to another file system copies a running job's folder, and then deletes it. If the old
+processes are then killed, the copy may lack acknowledged steps, but `up` started it without a word.
+The control stops the job first, and then needs no `--force`.
+
+Promise: docs/cli.md (A local cluster): only `down --force` gives such steps up
+"""
+
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import psutil
+
+import paceline
+
+import verdict
+
+
+def cli(line):
+    subprocess.run(["paceline", *line.split(), "--timeout", "120"], check=True)
+
+
+def push():
+    with paceline.connect("job") as worker:
+        worker.begin().push({worker.dense("t", size=1): [1]}).wait(120)
+
+
+def main(folder):
+    def tell_nodes(number):
+        for pid in pids:
+            os.kill(pid, number)
+
+    os.chdir(folder)
+    cli("up --job job --shards 1")
+    cli("set --job job silent_timeout=60 idle_timeout=60")
+    pids = [int(file.read_text().split()[0]) for file in Path("job/run").glob("*.pid")]
+    push()
+    old = [psutil.Process(pid) for pid in pids]
+    if verdict.CONTROL:
+        cli("down --job job")
+        pids = old = []
+    tell_nodes(signal.SIGSTOP)  # So that no file is torn in the copy.
+    subprocess.run(["cp", "-a", "job", "moved"], check=True)
+    tell_nodes(signal.SIGCONT)
+    if not verdict.CONTROL:
+        push()
+    tell_nodes(signal.SIGSTOP)
+    shutil.rmtree("job")
+    tell_nodes(signal.SIGKILL)
+    psutil.wait_procs(old, timeout=120)
+    if not verdict.CONTROL:
+        for command in "up", "down", "up":
+            ran = subprocess.run(["paceline", command, "--job", "moved"], capture_output=True)
+            if ran.returncode == 0 or b"down --force" not in ran.stderr:
+                print(f"`{command}` did not refuse: {ran}")
+                return True
+        cli("down --force --job moved")
+    cli("up --job moved")
+    return paceline.observe("moved").read({"t": None}, timeout=120)["t"][0] != 1
+
+
+verdict.conclude(verdict.in_folder, main)
