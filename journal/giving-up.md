@@ -27,8 +27,7 @@ A commit reached the log only with the next round, so after a crash the last ste
 
 Setting aside every logged round that the job lacks would be unsafe. After a plain power cut all of one shard's replicas may hold a round that another shard lacks, and all would empty their folders at once.
 The price of the rule is that a machine which was given up may set aside a round that was never acknowledged, and copy its shard afresh.
-A disk that is ahead by one round, and lost its power within those 100 ms, is set aside and does not win. Making it win needs a second sync before every acknowledgement,
-or a recovery that tries the logged round and falls back if another shard lacks it. Neither has been tried. `tests/bugs/33-recovery/disk_cut_off_at_its_last_commit_does_not_win.py` shows it.
+If the job has saved nothing since, such a disk [claims its round, and wins](bugs/disk_cut_off_at_its_last_commit_does_not_win.md).
 
 ## Setting aside
 

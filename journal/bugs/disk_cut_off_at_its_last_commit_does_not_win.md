@@ -1,11 +1,16 @@
-# A disk that was cut off at its last commit does not win
+# A disk that was cut off at its last commit did not win
 
-**Open.** It is what remains of [the last abandoned step](last_abandoned_step_is_not_set_aside.md), and was found while that was fixed. A job that started from old disks,
-and had saved nothing, went on without the one acknowledged step that a returning disk held. The step is set aside, and not overwritten.
+**Found** while [the last abandoned step](last_abandoned_step_is_not_set_aside.md) was fixed. A job that started from old disks,
+and had saved nothing, went on without the one acknowledged step that a returning disk held.
 
-**Cause.** The power failed within 100 ms of the commit, so the log holds the round but not its commit. The disk cannot tell it from a round that was never acknowledged.
+**Cause.** The power failed within 100 ms of the commit, so the log held the round but not its commit. A replica objected to the job's history only for steps that it knew to be committed.
 
-**Why it stays.** Such a disk cannot simply object to the job's history. Another shard may lack a round that never committed, and the job could then never go on from it.
-[The account](../giving-up.md#the-last-round) has the fixes that are left to try.
+**Fix.** It also objects for logged steps that a recovery without proof passed over unheard, if the job has saved nothing since. It claims those rounds in its next promise,
+and the roll call counts a claim as a commit. Of several it takes the latest that every shard holds, so an unfinished round on top of the acknowledged one does no harm.
 
-**Test.** `tests/bugs/33-recovery/disk_cut_off_at_its_last_commit_does_not_win.py`.
+The first plan was to fall back if another shard lacks the round. That loses the step whenever one shard's replica starts a moment before the other's.
+So the job waits instead, names the shard, and offers `go-on --history`.
+
+**Cost.** Such a disk can stop an idle job for a round that was never acknowledged, until the operator chooses.
+
+**Tests.** The script of this name, also with a disk that returns in part, and `ClaimedRounds.*`.

@@ -1,19 +1,23 @@
 """The power fails just as a step is acknowledged. The job starts from disks that are one step
-older, and saves nothing. The good disk that then returns should be the one kept. It is set aside
-instead, and the job goes on without that step.
+older, and saves nothing. The good disk that then returns should be the one kept. It was set aside
+instead, and the job went on without that step.
 
 With --control the power fails once the replicas have been idle for a while, and the disk is kept.
+With --in-part only one shard of the good disk returns at first, so the job must wait for the rest.
+With --give-up the rest never comes, and the operator chooses the history without the step.
 
 Kind: lost data (the step stays in the folder that is set aside)
 Needs: rare (every disk is old, and the good one is ahead by one round and lost its power within
   100 ms of that commit)
 Promise: promises#lost-and-old-disks
-Cause: the log holds the round but not its commit, and Replica::JoinsEraOf objects to the job's
-  history only for steps that it knows to be committed. See journal/giving-up.md.
+Cause: the log holds the round but not its commit, and Replica::JoinsEraOf objected to the job's
+  history only for steps that it knew to be committed. See journal/giving-up.md.
 """
 
-# Open: a disk whose only later step is logged without its commit is set aside, and does not win.
+# Variants: --in-part --give-up
 
+import re
+import sys
 import time
 from pathlib import Path
 
@@ -40,6 +44,12 @@ time.sleep(600)
 """
 
 
+def idle_history(r):
+    waits = r.status().get("waiting_for") or ""
+    found = re.search(r"a replica of shard .* and history (\d+)", waits)
+    return found and found[1]
+
+
 def main():
     r = Rig(servers=3, machines=1, disk="600m")
     r.worker("m0", "w", code=WORKER)
@@ -60,6 +70,17 @@ def main():
         r.again(h)
     wait_until(r.well, "the job runs on its old disks")
     need(look(60) == [10], "the job has gone on from less")
+    if {"--in-part", "--give-up"} & set(sys.argv):
+        first, *others = sorted(folder.name for folder in Path("good").glob("shard*"))
+        need(others, "a second shard")
+        r.off("s0")
+        sh(f"rm -rf disk-s0/{first} && cp -a good/{first} disk-s0/")
+        r.again("s0")
+        wait_until(lambda: idle_history(r), "the job names the shard that lacks the step")
+    if "--give-up" in sys.argv:
+        r.cli("go-on", "--history", idle_history(r))
+        wait_until(r.well, "the job goes on")
+        return look(60) != [10] or not list(Path().glob(f"disk-s0/{first}/set-aside*"))
     r.off("s0")
     sh("rm -rf disk-s0/* && cp -a good/* disk-s0/")
     r.again("s0")

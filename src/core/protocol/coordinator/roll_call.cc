@@ -87,10 +87,26 @@ void RollCall::GatherCopies(bool with_floor) {
                   record_.version() - record_.provenance().quiet_rounds()};
     copies_.push_back({tip, &record_.slot_map()});
     for (const auto& [name, reply] : testimony_.withdrawn) {
-      if (!IsExcused(name)) copies_.push_back(CopyOf(name, reply));
+      if (!IsExcused(name)) copies_.push_back(ClaimOf(name, reply));
     }
   }
-  for (const auto& [name, reply] : testimony_.replies) copies_.push_back(CopyOf(name, reply));
+  for (const auto& [name, reply] : testimony_.replies) copies_.push_back(ClaimOf(name, reply));
+}
+
+// A claimed round counts as committed. Of several it is the latest that every shard holds, or else
+// the earliest, which the job then waits for.
+Copy RollCall::ClaimOf(const std::string& name, const pb::PromiseReply& reply) const {
+  Copy copy = CopyOf(name, reply);
+  for (const pb::PromiseReply::Held& held : reply.logged()) {
+    if (held.claim().empty()) continue;
+    std::set<uint32_t> shards;
+    for (const pb::PromiseReply& other : std::views::values(testimony_.replies)) {
+      if (Holds(other, held.round())) shards.insert(other.shard());
+    }
+    if (shards.size() == roster_.shards() || copy.tip.round == reply.applied().round())
+      copy.tip = {held.version(), held.round(), &held.claim(), held.version()};
+  }
+  return copy;
 }
 
 // ---- Proof

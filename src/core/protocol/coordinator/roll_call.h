@@ -62,6 +62,7 @@ class RollCall {
  private:
   void Judge(bool with_floor);
   void GatherCopies(bool with_floor);
+  Copy ClaimOf(const std::string& name, const pb::PromiseReply& reply) const;
   const Copy* RecordCopy() const;
   bool RecordProves(const History& history) const;
   bool IsWitnessed(const History& history, const Seating& seating, uint32_t shard) const;

@@ -112,7 +112,9 @@ class Replica {
 
   // replica_history.cc: whether it is on the job's history.
   bool JoinsEraOf(const pb::Directive& directive);
-  bool HoldsUnheardSteps(const Tip& job) const;
+  Terms TermsThrough(RoundId logged) const;
+  // Each with the version at which it parts from the job.
+  std::map<RoundId, Version> UnheardSteps(const Tip& job) const;
   void NoteHeardBy(const pb::Promise& promise);
 
   // replica_votes.cc: what it tells its peers, and tells and promises the coordinator.
@@ -139,8 +141,9 @@ class Replica {
   pb::Directive directive_;
   uint64_t era_ = 0;  // In which it was found to be on the job's history. 0 at each start.
   uint64_t objects_to_ = 0;
-  std::set<uint64_t> heard_in_eras_;  // This disk has answered their recoveries.
-  std::vector<Peer> peers_;           // The shard's other replicas, the primary first.
+  std::map<RoundId, Version> claims_;  // The unheard steps for which it objects.
+  std::set<uint64_t> heard_in_eras_;   // This disk has answered their recoveries.
+  std::vector<Peer> peers_;            // The shard's other replicas, the primary first.
   pb::Capacity capacity_;
   std::optional<Version> floor_;   // What was committed when the coordinator confirmed this boot.
   uint64_t floor_generation_ = 0;  // That coordinator's.

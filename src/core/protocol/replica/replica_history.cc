@@ -14,16 +14,20 @@ bool Replica::JoinsEraOf(const pb::Directive& directive) {
   const Tip job{lineage.version(), lineage.round(), &lineage.terms(), lineage.changed_version()};
   const Tip own = TipOf(ledger_.state());
   const Version parting = PartingOf(job, own).value_or(job.version + 1);
-  if (own.version < parting && !HoldsUnheardSteps(job)) {
+  std::map<RoundId, Version> unheard = UnheardSteps(job);
+  if (own.version < parting && unheard.empty()) {
     era_ = directive.era();
     objects_to_ = 0;
+    claims_.clear();
     if (floor_ > own.version) floor_.reset();  // The job may have given that version up.
     return true;
   }
   // Until then, it may be the coordinator that is of a history which was given up.
   if (!directive.confirmed()) return false;
   floor_.reset();
-  if (own.changed_version >= parting && job.changed_version < parting) {
+  claims_ = std::move(unheard);
+  std::erase_if(claims_, [&](const auto& claim) { return job.changed_version >= claim.second; });
+  if ((own.changed_version >= parting && job.changed_version < parting) || !claims_.empty()) {
     objects_to_ = generation;
   } else {
     diverged_ = true;
@@ -31,23 +35,29 @@ bool Replica::JoinsEraOf(const pb::Directive& directive) {
   return false;
 }
 
+Terms Replica::TermsThrough(RoundId logged) const {
+  Terms terms = ledger_.state().terms();
+  for (const RoundPtr& next : tree_.PathTo(logged)) NoteTerm(next->manifest, terms);
+  return terms;
+}
+
 // A round that is only logged may have been acknowledged, unless the recovery that went on without
 // it had proof of the last commit, or heard this very disk.
-bool Replica::HoldsUnheardSteps(const Tip& job) const {
+std::map<RoundId, Version> Replica::UnheardSteps(const Tip& job) const {
+  std::map<RoundId, Version> unheard;
   for (const auto& [id, round] : tree_.above()) {
     if (!ChangesJob(round->manifest)) continue;
-    Terms terms = ledger_.state().terms();
-    for (const RoundPtr& next : tree_.PathTo(id)) NoteTerm(next->manifest, terms);
+    const Terms terms = TermsThrough(id);
     const Tip logged{round->version(), id, &terms, round->version()};
     const Version parting = PartingOf(job, logged).value_or(job.version + 1);
     if (parting > logged.version) continue;
     const pb::Term* instead = TermAt(job.terms, parting);
     if (instead != nullptr && instead->first_version() == parting && instead->unproved_era() != 0 &&
         !heard_in_eras_.contains(instead->unproved_era())) {
-      return true;
+      unheard[id] = parting;
     }
   }
-  return false;
+  return unheard;
 }
 
 void Replica::NoteHeardBy(const pb::Promise& promise) {

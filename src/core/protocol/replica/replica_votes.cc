@@ -109,6 +109,7 @@ void Replica::OnPromiseRequest(Peer from, const pb::Promise& asked) {
       held.set_round(id);
       held.set_version(round->version());
       held.set_parent(round->parent());
+      if (claims_.contains(id)) *held.mutable_claim() = TermsThrough(id);
       if (round->layout.has_part()) *held.mutable_squares() = round->layout.part();
     }
     *reply.mutable_slot_map() = ledger_.state().slot_map();
