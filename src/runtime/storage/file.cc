@@ -192,6 +192,9 @@ void Rename(const fs::path& from, const fs::path& to) {
 }
 
 void MoveFolder(const fs::path& from, const fs::path& to, std::string_view last) {
+  std::error_code refusal;
+  fs::rename(from, to, refusal);
+  if (!refusal) return File::SyncFolder(fs::absolute(to).parent_path());
   CreateFolder(to);
   std::vector<fs::path> entries(fs::directory_iterator(from), {});
   std::ranges::partition(entries, [&](const fs::path& entry) { return entry.filename() != last; });

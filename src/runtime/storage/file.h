@@ -82,9 +82,8 @@ class PartialFile {
 // Creates the folder if need be. What either does survives a power cut once it returns.
 File OpenFolder(const std::filesystem::path& folder);
 void Rename(const std::filesystem::path& from, const std::filesystem::path& to);
-// Moves all that is in one folder into another, and removes the first. It goes file by file, since
-// overlayfs cannot rename a folder of a container's image. A second call finishes one that was cut
-// short. The file `last` goes after the others.
+// Renames a folder. Overlayfs refuses that for one of a container's image, which then moves file by
+// file, with `last` after the others. A second call finishes one that was cut short.
 void MoveFolder(const std::filesystem::path& from, const std::filesystem::path& to,
                 std::string_view last = "");
 

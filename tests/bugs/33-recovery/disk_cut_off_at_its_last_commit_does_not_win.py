@@ -46,7 +46,7 @@ time.sleep(600)
 
 def idle_history(r):
     waits = r.status().get("waiting_for") or ""
-    found = re.search(r"a replica of shard .* and history (\d+)", waits)
+    found = re.search(r"a replica of shard .*history (\d+) \([^)]*shard0-b", waits)
     return found and found[1]
 
 
