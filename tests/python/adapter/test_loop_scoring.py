@@ -3,7 +3,7 @@
 import itertools
 
 import pytest
-from state_support import Crash, items, launch, on_ranks, roll_back, share_of, wrap
+from state_support import Crash, in_job, items, launch, on_ranks, roll_back, share_of, wrap
 from torch.optim.lr_scheduler import ExponentialLR, OneCycleLR
 
 import paceline
@@ -98,3 +98,16 @@ def test_a_cycle_that_is_sized_for_a_shorter_rank_stays_at_its_end(job, short, e
         return rates[-1]
 
     assert on_ranks(job, script, workers=2)[1 - short] == pytest.approx(1 / 25 / 1e4)
+
+
+@pytest.mark.parametrize("source", ["own", "pass"])
+def test_scoring_may_go_past_a_schedules_end_but_training_may_not(worker, source):
+    model, optimizer = wrap(worker)
+    cycle = OneCycleLR(optimizer, 1, 6, cycle_momentum=False)
+    assert places(model, optimizer, cycle, items("all")) == list(range(6))
+    places(model, optimizer, cycle, items("held out") if source == "pass" else range(6), skips=6)
+    assert cycle.last_epoch == 6
+    before = in_job(worker.job)
+    with pytest.raises(ValueError, match="Tried to step"):
+        places(model, optimizer, cycle, share_of(0), skips=1)
+    assert in_job(worker.job) == before

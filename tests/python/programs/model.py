@@ -21,7 +21,7 @@ SKIPPED_ITEM, OVERFLOWING_ITEM = 13, 40
 _source = torch.Generator().manual_seed(0)
 IDS = torch.randint(VOCABULARY, (ITEMS, 4), generator=_source)
 CLICKS = torch.rand(ITEMS, generator=_source)
-OPERATORS_RATE = 0.004
+OPERATORS_RATE, NEW_RATES_FACTOR = 0.004, 0.7
 
 
 class Model(nn.Module):
@@ -88,6 +88,11 @@ def make_optimizer(program, model):
     return torch.optim.SGD([{"params": rows, "lr": 0.2}, {"params": tower, "momentum": 0.9}], 0.1)
 
 
+def name_new_rates(optimizer):
+    for group in optimizer.param_groups:
+        group["lr"] *= NEW_RATES_FACTOR
+
+
 def make_scheduler(program, optimizer):
     steps = EPOCHS * program.steps_per_epoch
     match program.schedule:
@@ -114,6 +119,15 @@ def loss_of(program, model, items, epoch):
 
 def mask_gradient(model):
     model.hidden.weight.grad[:, ::2] = 0
+
+
+def masked(gradient):
+    return gradient.index_fill(1, torch.arange(0, gradient.shape[1], 2), 0)
+
+
+def begins_afresh(program, items):
+    """Whether the script clears the gradient before this batch."""
+    return program.forgets and sum(map(int, items)) % 5 < 2
 
 
 def validate(model):

@@ -39,11 +39,15 @@ class Program:
 
     source: str = one_of("pass", "pass", "shuffled", "loader", "files", "own", "cursor")
     uneven: bool = flag(3)  # Ranks have unequal numbers of batches of their own.
+    # What makes own batches. With "bar", only rank 0's loader is in a progress bar.
+    loader: str = sometimes("ordinary", "bar", "sampler", "stream", one_in=2)
     # With accumulate=k, step() comes on "every" batch, or only "if" it is the k-th.
     loop: str = one_of("plain", "plain", "every", "if", "parts", "trimmed")
     k: int = one_of(1, 2, 3, 3)
     clears: str = one_of("optimizer", "model", None)
     clip: str = sometimes("norm", "norm", "value", "own", one_in=2)
+    mask: str = one_of("by_hand", "step_hook", "tensor_hook")  # With clip="own".
+    forgets: bool = flag()  # It clears the gradient amid a group.
     scaler: bool = flag(3)
     skip: str = sometimes("own", "everyone")
     prefetch: bool = flag(5)
@@ -52,7 +56,9 @@ class Program:
     schedule: str = one_of(None, "warm_cosine", "warm_cosine", "cycle", "by_epoch", "plateau")
     named_schedule: bool = flag(3)
     operator: bool = flag()  # `paceline lr` comes between the two days.
+    new_rates: bool = flag(3)  # Day 2 names other rates, after any of the operator's.
     scores: bool = flag(3)  # A loop that skips all its batches follows each epoch's.
+    scored: str = one_of("own", "pass", "part_of_pass")
     in_epochs: bool = flag()
     one_validates: bool = flag(3)  # Rank 0 does so for all, and tells them through `state`.
     stop: str = sometimes("break", "stop_job", one_in=4)
@@ -173,7 +179,15 @@ def consistent(it):
     if not it.schedule_is_by_step or it.may_repeat:
         it = replace(it, named_schedule=False)
     if not it.two_days or it.may_drift or it.mode != "lockstep":
-        it = replace(it, operator=False)
+        it = replace(it, operator=False, new_rates=False)
     if not it.is_undisturbed:
         it = replace(it, scores=False)
+    if not it.scores:
+        it = replace(it, scored="own")
+    if it.source != "own" or it.fault == "rollback":  # A loader cannot go back.
+        it = replace(it, loader=None)
+    if it.clip != "own" or it.breach:
+        it = replace(it, mask="by_hand")
+    if it.loop != "if" or it.scaler or not it.is_undisturbed:  # Repeats shift the script's groups.
+        it = replace(it, forgets=False)
     return replace(it, victim=it.victim % it.workers)

@@ -13,12 +13,14 @@ class Rates:
 
     def __init__(self, program):
         self._program = program
-        self.has_operator_spoken = False
+        self.has_operator_spoken = self.are_new = False
         self.begin()
 
     def begin(self):
         model = shared.make_model(self._program, 0, is_plain=True)
         self._optimizer = shared.make_optimizer(self._program, model)
+        if self.are_new:
+            shared.name_new_rates(self._optimizer)
         self._named = [group["lr"] for group in self._optimizer.param_groups]
         self.scheduler = shared.make_scheduler(self._program, self._optimizer)
         self._position = 0
@@ -54,8 +56,11 @@ class Replay:
 
     def run_day(self, epochs, rounds):
         program, state = self.program, shared.first_state()
+        self.rates.are_new = program.new_rates and epochs[0] > 0
+        self.rates.has_operator_spoken = (
+            program.operator and epochs[0] > 0 and not program.new_rates
+        )
         self.rates.begin()
-        self.rates.has_operator_spoken = program.operator and epochs[0] > 0
         for epoch in epochs:
             if program.stop and state["bad"]:
                 break
@@ -101,8 +106,8 @@ class Replay:
             shared.clamp(self.model)
 
     def weights_in(self, step):
-        """Of its batches. Steps weigh the same, unless a pass or backward() says their size."""
-        is_counted = self.program.is_shared or self.program.has_parts
+        """Of its batches. Steps weigh the same, unless something says their size."""
+        is_counted = self.program.is_shared or self.program.has_parts or self.program.loader
         return [len(batch.items) if is_counted else 1 / len(step) for batch in step]
 
     def train_round(self, pushes):
@@ -116,7 +121,9 @@ class Replay:
             model.load_state_dict(before, strict=False)
             for batch, weight in zip(batches, self.weights_in(batches), strict=True):
                 loss = shared.loss_of(program, model, torch.tensor(batch.items), batch.epoch)
-                (loss * weight / total).backward()
+                later = batches[batches.index(batch) + 1 :]
+                if not any(shared.begins_afresh(program, it.items) for it in later):
+                    (loss * weight / total).backward()
             after.append(self.buffers())
         if not after:
             return

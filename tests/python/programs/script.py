@@ -1,7 +1,10 @@
 """The drawn program, as a user would write it. At each `point()` it may be struck, or err."""
 
+import io
+
 import torch
-from torch.utils.data import DataLoader, TensorDataset
+from torch.utils.data import DataLoader, IterableDataset, TensorDataset
+from tqdm import tqdm
 
 import paceline
 import paceline.torch as pt
@@ -17,6 +20,23 @@ def own_batches(program, rank):
         shards = torch.arange(ITEMS).tensor_split([17, 65][: program.workers - 1])
         return shards[(rank + program.percent) % program.workers].split(BATCH)
     return torch.arange(ITEMS)[rank :: program.workers].split(BATCH)
+
+
+class Stream(IterableDataset):
+    def __init__(self, items):
+        self.items = items
+
+    def __iter__(self):
+        return iter(self.items)
+
+
+def own_loader(program, rank):
+    batches = own_batches(program, rank)
+    if program.loader == "sampler":
+        return DataLoader(torch.arange(ITEMS), batch_sampler=[it.tolist() for it in batches])
+    items = torch.cat(batches)
+    loader = DataLoader(Stream(items) if program.loader == "stream" else items, BATCH)
+    return tqdm(loader, file=io.StringIO()) if program.loader == "bar" and rank == 0 else loader
 
 
 class Script:
@@ -48,6 +68,12 @@ class Script:
         self.model = model = self.starting_model()
         pt.convert(model, **self.conversion())
         inner = shared.make_optimizer(program, model)
+        if program.new_rates and launch.epochs[0]:
+            shared.name_new_rates(inner)
+        if program.mask == "tensor_hook":
+            model.hidden.weight.register_hook(shared.masked)
+        elif program.mask == "step_hook":
+            inner.register_step_pre_hook(lambda *_: shared.mask_gradient(model))
         self.scheduler = shared.make_scheduler(program, inner)
         self.scaler = torch.amp.GradScaler(
             "cpu", 2.0**10, growth_interval=3, enabled=program.scaler
@@ -103,7 +129,8 @@ class Script:
         if source == "files":
             return paceline.FilePass(name, self.launch.folder / "files", BATCH)
         if source == "own":
-            return own_batches(self.program, self.launch.rank)
+            make = own_loader if self.program.loader else own_batches
+            return make(self.program, self.launch.rank)
         if source == "cursor":
             done = int(self.worker.cursor or 0) - epoch * ITEMS
             return [it for it in own_batches(self.program, self.launch.rank) if it[0] >= done]
@@ -154,6 +181,8 @@ class Script:
         if program.skip == "own" and shared.SKIPPED_ITEM in items:
             self.optimizer.skip()
             return
+        if shared.begins_afresh(program, items):
+            getattr(self, program.clears or "model").zero_grad(set_to_none=bool(program.clears))
         self.scaler.scale(shared.loss_of(program, self.model, items, epoch) / program.k).backward()
         self.after_backward()
         if program.skip == "everyone" and shared.SKIPPED_ITEM in items:
@@ -164,7 +193,7 @@ class Script:
             self.step()
 
     def after_backward(self):
-        if self.program.clip == "own":
+        if self.program.clip == "own" and self.program.mask == "by_hand":
             shared.mask_gradient(self.model)
         self.point("backward")
 
@@ -177,11 +206,13 @@ class Script:
             self.scheduler.step()
         self.point("step")
 
-    def score(self):
-        program = self.program
-        options = {"scheduler": []} if program.named_schedule or program.in_epochs else {}
-        for _ in self.optimizer.steps(range(3), **options) if program.scores else ():
+    def score(self, epoch):
+        scored = self.program.scored
+        held_out = paceline.Pass(f"held out {epoch}", ITEMS, BATCH, fingerprint="clicks")
+        for index, _ in enumerate(self.optimizer.steps(range(3) if scored == "own" else held_out)):
             self.optimizer.skip()
+            if scored == "part_of_pass" and index == 2:
+                break
 
     def clamp(self):
         if self.program.clamp:
@@ -190,7 +221,8 @@ class Script:
 
     def finish_epoch(self, epoch, state):
         self.point("trained")
-        self.score()
+        if self.program.scores:
+            self.score(epoch)
         self.clamp()
         validates = self.launch.rank == 0 or not self.program.one_validates
         if validates:

@@ -147,6 +147,18 @@ class Driven:
             self._trail = _Trail(self._trail.position + 1, recent[-_RECENT_STEPS:])
         self._keep_trail()
 
+    def try_going_to(self, position: int) -> bool:
+        """False if the scheduler has ended before that. It then stays at its end."""
+        try:
+            self.go_to(position)
+        except Exception:
+            if position <= self._trail.position:
+                raise
+            self._is_repeating = True  # The step that failed has spoilt its state.
+            self.go_to(self._trail.position)
+            return False
+        return True
+
     def note_end(self) -> None:
         """No step comes again, but more data may fill up a short last one."""
         self.go_to(self._trail.position)
