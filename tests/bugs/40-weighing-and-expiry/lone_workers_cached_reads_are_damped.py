@@ -13,7 +13,6 @@ Cause: src/client/step.cc, Step::read. Only the wait for its own pushes keeps a 
   steps, but not those that are still pending.
 """
 
-# Open: wrong answer.
 import paceline
 
 from verdict import CONTROL, conclude
