@@ -20,6 +20,7 @@ from state_support import (
     train,
     until,
     until_awaited,
+    wrap,
 )
 
 import paceline
@@ -128,6 +129,38 @@ def test_nobody_validates_without_a_step_that_was_dropped_before_a_break(job):
     with contextlib.suppress(paceline.StepDropped):
         on_ranks(job, script, workers=2)
     assert is_told.is_set()
+
+
+@pytest.mark.parametrize("then", ["validates", "edits", "closes"])
+def test_a_pass_is_not_left_in_silence_without_its_last_step(job, then):
+    worker = paceline.connect(job, "w")
+    model, optimizer = wrap(worker)
+    if then == "validates":
+        next(_epochs := optimizer.epochs("run", 1))
+    for batch in optimizer.steps(items("day")):
+        model(batch).backward()
+        subprocess.run([sys.executable, "-m", "paceline", "evict", "w", "--job", job], check=True)
+        optimizer.step()
+        break
+    calls = {"validates": partial(rows_of, model), "closes": worker.close}
+    with pytest.raises(paceline.StepDropped):
+        calls.get(then, lambda: optimizer.editing("end").__enter__())()
+    worker.close()
+
+
+def test_a_rank_that_has_scored_while_others_trained_is_refused_a_later_loop(job):
+    def script(model, optimizer, rank):
+        next(_epochs := optimizer.epochs("run", 1))
+        train(model, optimizer, share_of(rank))
+        if rank:
+            return train(model, optimizer, share_of(rank))
+        score(optimizer)
+        with pytest.raises(paceline.InvalidArgument, match="loader itself"):
+            train(model, optimizer, share_of(rank))
+        return None
+
+    on_ranks(job, script, workers=2)
+    assert in_job(job) == [1, 2] * (ROWS // 2)
 
 
 @pytest.mark.parametrize("scorers", [{0}, {1}, {0, 1}])

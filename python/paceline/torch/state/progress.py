@@ -3,6 +3,7 @@
 from contextlib import suppress
 from typing import NamedTuple
 
+from paceline import _unsaved
 from paceline._errors import InvalidArgument
 from paceline.torch.model.mirror import Mirror
 from paceline.torch.state.edits import Gap
@@ -46,6 +47,10 @@ class Progress:
         # alone in such a loop, so it keeps its place.
         self._scoring = 0
         self._workers = 1  # That have batches of their own, if this one has.
+        self._has_sat_out = False  # It has skipped every batch of one in which others trained.
+        self._earlier_ticket = mirror.ticket  # Of a step that is not the latest loop's to report.
+        self.worker = records.worker
+        _unsaved.watch(self)
 
     @property
     def is_resumable(self) -> bool:
@@ -64,7 +69,7 @@ class Progress:
     def count_from(self, place: Place, stage: Stage) -> None:
         self._meeting.go_to(place, stage)
         self.has_own_batches, self._data, self._finished_pass = False, None, None
-        self._scoring, self._mirror.before_next_version = 0, None
+        self._scoring, self._has_sat_out, self._mirror.before_next_version = 0, False, None
 
     def is_taken_up(self, data: Data) -> bool:
         """Whether it goes on with the loop that it has left: by its pass, or from a cursor."""
@@ -87,7 +92,7 @@ class Progress:
             self._meeting.announce(Stage.JUDGING)
         else:
             self._count_loops(1, data)
-        self.has_gradient = False
+        self.has_gradient, self._earlier_ticket = False, self._mirror.ticket
         self.is_open, self.steps, self._data, self._finished_pass = True, 0, data, None
 
     def take_up(self, data: Data) -> None:
@@ -98,8 +103,22 @@ class Progress:
     def note_gradient(self) -> None:
         if self._scoring and (epochs := self._meeting.epochs) is not None:
             epochs.note_trained(self._meeting.place.loops + self._scoring)
+            self._require_same_loop(epochs)
             self._count_loops(self._scoring, Data(None))
         self.has_gradient = True
+
+    def _require_same_loop(self, epochs: Epochs) -> None:
+        """Ranks that give one loop two numbers would train it in turn."""
+        if self._workers == 1 or self._mirror.runs_freely:
+            return
+        first = self._meeting.place.loops + 1
+        scored = range(first, first + self._scoring - 1)
+        if self._has_sat_out or any(map(epochs.is_trained, scored)):
+            raise InvalidArgument(
+                "this rank has skipped every batch of a loop while others trained, so its steps "
+                "may no longer be joined with theirs. Between two loops that train, score over the "
+                "loader itself, without steps(). To sit a loop out, write optimizer.steps([])"
+            )
 
     def _count_loops(self, count: int, data: Data) -> None:
         self.gap().close(self._records)
@@ -121,6 +140,7 @@ class Progress:
         if self._scoring:
             if self._is_for_scoring(meeting.epochs):
                 return
+            self._has_sat_out |= self.steps > 0
             self._count_loops(self._scoring, data)
         # If it has only scored, others that wait for it elsewhere have no part in this loop.
         with suppress(*[InvalidArgument] * bool(self.steps and not self.has_gradient)):
@@ -156,12 +176,10 @@ class Progress:
         """A `break` looks like an error here, so the others hear of it once the script goes on."""
 
         def await_others() -> None:
-            records, ticket = self._records, self._mirror.ticket
+            records = self._records
             if records.worker.rolled_back_at > records.since:
                 return
-            if ticket is not None and self._has_lost_its_last_step():
-                self._mirror.ticket = None
-                ticket.wait()  # It raises, before anybody validates without that step.
+            self._require_last_step()  # Before anybody validates without it.
             with records.within(self._mirror.timeout):
                 is_own = self._data == Data(None)
                 self._meeting.await_others(Stage.RAN_OUT if is_own else Stage.JUDGING)
@@ -180,9 +198,27 @@ class Progress:
         return True
 
     def _has_lost_its_last_step(self) -> bool:
-        """A pass would hand its batch out again."""
+        """Outside lockstep, nothing says which of a pass's batches come before a `break`."""
         ticket, is_own = self._mirror.ticket, self._data == Data(None)
-        return is_own and ticket is not None and ticket._fate() == "dropped"
+        if ticket is None or ticket is self._earlier_ticket or ticket._fate() != "dropped":
+            return False
+        return is_own or not (self._mirror.runs_freely or self.worker.stopped)
+
+    def _require_last_step(self) -> None:
+        """It raises once."""
+        if (ticket := self._mirror.ticket) is not None and self._has_lost_its_last_step():
+            self._earlier_ticket = ticket
+            ticket.wait()
+
+    def _leave_pass(self) -> None:
+        """Own batches wait for the next loop over their source, or else close() names them."""
+        is_in_pass = self.is_open and self._data != Data(None)
+        if is_in_pass and self.worker.rolled_back_at <= self._records.since:
+            self._require_last_step()
+
+    def settle(self, is_leaving: bool, timeout: float | None) -> None:
+        if is_leaving:
+            self._leave_pass()
 
     def end_loop(self) -> None:
         """Its batches have run out. The model then stands at a version that has all its steps."""
@@ -203,6 +239,7 @@ class Progress:
         """Of one that the script has left early, and that has been closed."""
         if self.is_open:
             self._mirror.freshen()
+            self._leave_pass()
             self._mirror.before_next_version = None
             self._rollbacks.note_steps()
             self.is_open = self.is_replay = False
