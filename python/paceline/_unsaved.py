@@ -26,6 +26,11 @@ def watch(copy: Copy) -> None:
     vars(copy.worker)["_latest_copy"] = copy  # So close() checks one that the script has let go.
 
 
+def keep(copy: Copy) -> None:
+    """Until its worker closes, though later ones are watched."""
+    vars(copy.worker).setdefault("_kept_copies", set()).add(copy)
+
+
 def settle(owner: object, timeout: float | None) -> None:
     """`owner` is a worker, or a job's path for all of its workers."""
     for copy in list(_copies.all):

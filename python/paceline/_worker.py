@@ -44,7 +44,8 @@ class Worker:
     """A member of a job. One thread at a time may use it."""
 
     def __init__(self, job: str, name: str | None, host_group: str, timeout: float | None) -> None:
-        self.job, self.host_group = job, host_group
+        self.job, self.host_group, self._is_named = job, host_group, name is not None
+        self._is_in_block = False  # Of a `with`, so a script that ends well closes it.
         encoded = None if name is None else _convert.text("a worker's name", name)
         group = _convert.text("host_group", host_group)
         self._handle = _native.Handle(
@@ -414,6 +415,7 @@ class Worker:
             raise InvalidArgument(refusal)
 
     def __enter__(self) -> "Worker":
+        self._is_in_block = True
         return self
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:

@@ -8,7 +8,6 @@ Cause: python/paceline/torch/state/sequels.py:Sequels.settle calls end() at clos
   the unfinished loop.
 """
 
-# Open: wrong answer.
 import os
 import signal
 

@@ -10,7 +10,6 @@ Cause: python/paceline/torch/state/progress.py:Progress.end_loop records no end 
   batches that a restart would pass over, while editor.py:Editor.named discards the edit as made.
 """
 
-# Open: wrong answer.
 import os
 import signal
 

@@ -3,7 +3,6 @@ On the second day the edit is discarded, with no error. The control has the day 
 
 Promise: docs/pytorch.md, first lines: one process's result, or an error
 """
-# Open: wrong answer.
 
 import os
 
@@ -15,19 +14,27 @@ import paceline.torch as pt
 import verdict
 
 
+def launch(job, folder, edit):
+    model = torch.nn.Linear(1, 1, bias=False)
+    torch.nn.init.zeros_(model.weight)
+    with paceline.connect(job, "trainer") as worker:
+        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
+        with optimizer.editing(edit):
+            model.weight.data.mul_(0.5)
+        for _ in optimizer.steps(paceline.FilePass("logs", folder, 1)):
+            (-model.weight.sum()).backward()
+            optimizer.step()
+
+
 def main(job, folder, control):
     for day in range(2):
         (file := folder / f"{day}.txt").write_text("".join(f"{day} {n}\n" for n in range(8)))
         os.utime(file, (day, day))
-        model = torch.nn.Linear(1, 1, bias=False)
-        torch.nn.init.zeros_(model.weight)
-        with paceline.connect(job, "trainer") as worker:
-            optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
-            with optimizer.editing(f"decay {day}" if control else "decay"):
-                model.weight.data.mul_(0.5)
-            for _ in optimizer.steps(paceline.FilePass("logs", folder, 1)):
-                (-model.weight.sum()).backward()
-                optimizer.step()
+        try:
+            launch(job, folder, f"decay {day}" if control else "decay")
+        except paceline.InvalidArgument as error:
+            verdict.need("a name of its own" in str(error), str(error))
+            launch(job, folder, f"decay {day}")
     weight = paceline.observe(job).read({"weight": None})["weight"].item()
     print(f"PyTorch: 12; the job: {weight}")
     return weight != 12

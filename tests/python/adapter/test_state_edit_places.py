@@ -1,9 +1,23 @@
 """An edit has a place in its script, through restarts, late workers, stops and rollbacks."""
 
+import os
 import threading
+from contextlib import closing, suppress
 
 import pytest
-from state_support import ROWS, Tally, halve, in_job, items, launch, on_ranks, roll_back, train
+from state_support import (
+    ROWS,
+    Crash,
+    Tally,
+    halve,
+    in_job,
+    items,
+    launch,
+    on_ranks,
+    roll_back,
+    train,
+    wrap,
+)
 
 import paceline
 from paceline.torch.state import records
@@ -135,6 +149,68 @@ def test_yesterdays_name_at_the_top_is_refused_before_todays_loop(job, in_epochs
     with pytest.raises(paceline.InvalidArgument, match="a name of its own"):
         day("tuesday")
     assert in_job(job) == [3] * ROWS
+
+
+@pytest.mark.parametrize("source", ["own", "files"])
+@pytest.mark.parametrize("is_first", [False, True])
+def test_yesterdays_name_is_refused_once_its_launch_has_ended(job, tmp_path, source, is_first):
+    (folder := tmp_path / "logs").mkdir()
+
+    def day(number, name, crashes=False):
+        if not (file := folder / f"{number}.txt").exists():
+            file.write_text(f"{number}\n" * 2)
+            os.utime(file, (0, 0))
+        with launch(job, Tally(8), name="w") as (model, optimizer):
+            for edits in is_first, not is_first:
+                if edits:
+                    with optimizer.editing(name):
+                        model.mark.data.mul_(0.5)
+                    continue
+                files = paceline.FilePass("logs", folder, batch=1)
+                for _ in optimizer.steps(range(2) if source == "own" else files):
+                    model([0]).backward()
+                    optimizer.step()
+            if crashes:
+                raise Crash
+
+    day(0, "decay", crashes=True)
+    day(0, "decay")
+    with pytest.raises(paceline.InvalidArgument, match="a name of its own"):
+        day(1, "decay")
+    day(1, "decay 1")
+    assert in_job(job, "mark") == [2] * 4
+
+
+def test_a_rank_may_restart_after_another_has_ended(job):
+    for rank, crash_at in (0, None), (1, 1), (1, None):
+        with launch(job, Tally(8), name=f"w{rank}", rank=rank) as (model, optimizer):
+            with optimizer.editing("decay"):
+                model.mark.data.mul_(0.5)
+            train(model, optimizer, [[0]] * 2, crash_at)
+    assert in_job(job, "mark") == [4] * 4
+
+
+@pytest.mark.parametrize("last", ["first", "second"])
+def test_a_restart_between_passes_does_not_repeat_the_edit_at_the_top(job, last):
+    def script(day, crash_after=None):
+        with launch(job, name="w") as made:
+            reset(*made)
+            for name in "first", "second":
+                train(*made, items(f"{name} of {day}"))
+                if name == crash_after:
+                    raise Crash
+        return in_job(job, "steps")
+
+    script("monday", last)
+    assert script("monday") == script("tuesday") == [112]
+
+
+def test_a_close_on_the_way_of_an_error_does_not_end_the_day(job):
+    for crash_at in 2, None:
+        with suppress(Crash), closing(paceline.connect(job, "w")) as worker:
+            reset(*(made := wrap(worker)))
+            train(*made, items("day"), crash_at)
+    assert in_job(job, "steps") == [106]
 
 
 @pytest.mark.parametrize("source", ["pass", "own"])

@@ -1,5 +1,8 @@
 """A restart in epochs() may come to other loops than before, and loses none of their batches."""
 
+from contextlib import nullcontext
+from functools import partial
+
 import pytest
 import torch
 
@@ -42,3 +45,46 @@ def test_a_restart_may_score_before_it_trains(job):
     with pytest.raises(CrashError):
         launch(job, [0], crashes=True)
     assert launch(job, [1], scores_first=True) == [0, 1]
+
+
+@pytest.mark.parametrize("budget", [2, None])
+@pytest.mark.parametrize("who", [{}, {"name": "w"}, {"name": "w", "rank": 0}], ids=str)
+def test_a_restart_trains_no_loop_on_top_of_the_edit_that_followed_it(job, who, budget):
+    def script(model, optimizer, epochs, steps, editing, crash_after=None):
+        decay, scored = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9), []
+        for epoch in epochs(2):
+            for part in range(3):
+                for count, _ in enumerate(steps(range(3), scheduler=decay), 1):
+                    optimizer.zero_grad()
+                    (-model[0][part]).backward()
+                    optimizer.step()
+                    decay.step()
+                    if count == budget:
+                        break
+                for batch in steps(range(1), scheduler=[]):
+                    scored.append(batch)
+                    getattr(optimizer, "skip", list)()
+                if part < 2:
+                    with editing(f"decay {epoch} {part}"):
+                        model[0].data.mul_(0.5)
+                if (epoch, part) == crash_after:
+                    raise CrashError
+        return scored
+
+    def run(crash_after=None):
+        model = torch.nn.ParameterList([torch.zeros(3)])
+        with paceline.connect(job, who.get("name")) as worker:
+            sgd = torch.optim.SGD(model.parameters(), lr=1)
+            made = pt.Optimizer(sgd, model, worker, rank=who.get("rank"))
+            return script(
+                model, made, partial(made.epochs, "run"), made.steps, made.editing, crash_after
+            )
+
+    for place in (0, 0), (0, 1), (1, 1):
+        with pytest.raises(CrashError):
+            run(place)
+    assert run() == [0] * 3
+    plain = torch.nn.ParameterList([torch.zeros(3)])
+    sgd = torch.optim.SGD(plain.parameters(), lr=1)
+    script(plain, sgd, range, lambda it, scheduler: it, nullcontext)
+    assert paceline.observe(job).read({"0": None})["0"] == pytest.approx(plain[0].tolist())

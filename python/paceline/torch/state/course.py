@@ -21,7 +21,7 @@ from paceline.torch.state.epochs import Epochs
 from paceline.torch.state.meeting import Meeting
 from paceline.torch.state.place import Place, Stage
 from paceline.torch.state.progress import Data, Progress
-from paceline.torch.state.rank import Seat, rank_of
+from paceline.torch.state.rank import Seat, owner_of, rank_of
 from paceline.torch.state.records import LAST_EDIT, START, Entries, Records
 from paceline.torch.state.rollbacks import Rollbacks
 from paceline.torch.state.script_state import Rates, ScriptState
@@ -96,8 +96,9 @@ class Course:
         self._progress = Progress(records, mirror, meeting, self._rollbacks)
         collectives.watch(worker, self._progress.release_others)
         worker._before_barrier = weakref.WeakMethod(self._progress.release_others)
+        owner = owner_of(records, rank)
         self._editor = Editor(
-            records, mirror, meeting, self._rollbacks, self._progress, self._start
+            records, mirror, meeting, self._rollbacks, self._progress, self._start, owner
         )
         return mirror
 
@@ -161,6 +162,13 @@ class Course:
                 self._progress.begin_loop(data, workers)
                 self._editor.count_from(data)
 
+    def is_loop_done(self, timeout: float | None) -> bool:
+        """Whether a restart passes over the one that has begun, which has no pass or cursor."""
+        if self._epochs is None or self._progress.is_resumable:
+            return False
+        with self._records.within(timeout):
+            return self._epochs.is_loop_done()
+
     def note_own_batches(self, batches: int, workers: int, timeout: float | None) -> None:
         """A loop over them has run out, after so many."""
         if self._epochs is not None and self._progress.has_gradient:
@@ -202,9 +210,13 @@ class Course:
     def note_gradient(self) -> None:
         if self._epochs is not None:
             self._epochs.require_edits_before_loop()
+        if not self._progress.has_gradient:
+            self._editor.before_training()
         self._progress.note_gradient()
         if self._epochs is not None:
             self._epochs.require_same_rates()
+            if not self._progress.is_resumable:
+                self._epochs.own_loops.note_gradient()
 
     def has_company(self) -> bool:
         return self._weighing.has_company()
@@ -234,8 +246,6 @@ class Course:
             self._require_state_unchanged()
             self._progress.end_loop()
             self._editor.end_loop()
-            if self._epochs is None:
-                self._editor.sequels.end()
             self.keep_up()
         self._meeting.announce(self._meeting.resting)
 
@@ -383,6 +393,7 @@ class Course:
         self._epochs, self._progress.epoch, self._meeting.resting = None, None, Stage.READY
         self._meeting.epochs, self._worker._skips_finished_passes = None, False
         self._editor.count_from(None)
+        self._editor.sequels.is_cut_short = self._progress.is_open and self._progress.is_resumable
         with suppress(Error):  # The worker may have closed, or be another process's.
             has_looped = self._meeting.place.loops > 0 or self._meeting.place.epoch > epochs.epoch
             stage = Stage.BUSY if self._progress.is_open else Stage.READY

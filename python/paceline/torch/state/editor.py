@@ -33,11 +33,12 @@ class Editor:
         rollbacks: Rollbacks,
         progress: Progress,
         start: Start,
+        owner: str,
     ) -> None:
         self._records, self._mirror, self._meeting = records, mirror, meeting
         self._rollbacks, self._progress, self._start = rollbacks, progress, start
         self._made: set[str] = set()
-        self.sequels = Sequels(records)
+        self.sequels = Sequels(records, owner)
         self._unended: Data | None = None  # The latest loop, unless it ran out before any stop.
         self._named: str | None = None  # The latest named edit since then.
         self._repeated = 0  # The repeatable edits since both.
@@ -49,7 +50,15 @@ class Editor:
         """As that loop begins, or with None as an epoch begins or the epochs end."""
         self._unended, self._named, self._repeated = loop, None, 0
 
+    def before_training(self) -> None:
+        if self._unended is not None and self._progress.epoch is None:
+            self.sequels.reruns.before_training(self._unended)
+
     def end_loop(self) -> None:
+        if (loop := self._unended) is not None and self._progress.epoch is None:
+            self.sequels.end(is_for_good=not loop.is_over_files)
+            if loop.is_over_files:
+                self.sequels.reruns.note_end_of_files(loop)
         if not self._records.worker.stopped:
             self._unended = None
 
@@ -66,7 +75,9 @@ class Editor:
         with self._records.within(None), ExitStack() as stack:
             is_made = edit.is_made()
             own = {} if epochs is None else epochs.changes()
-            if not is_made:
+            if is_made:
+                self.sequels.reruns.require_in_time(edit.record, _used_before(name))
+            else:
                 self._meet_for(edit, epochs)
             # No sooner: a rank that is parked before it waits for the others is not called back.
             stack.enter_context(self._records.worker.paused())
@@ -88,7 +99,9 @@ class Editor:
             self._made.add(name)
             self._named, self._repeated = name, 0
             if not self._progress.gap().is_unique:
-                self.sequels.note_edit(edit.record, _used_before(name) if is_in_weights else None)
+                objection = _used_before(name) if is_in_weights else None
+                self.sequels.note_edit(edit.record, objection)
+                self.sequels.reruns.note_edit(edit.record, objection)
             self._rollbacks.note_record(f"editing({name!r})", edit.record)
             if epochs is not None:
                 epochs.pass_edit(name, {} if is_in_weights else own)
@@ -210,7 +223,9 @@ def _used_before(name: str) -> str:
 
 
 def _passed_over(gap: Gap) -> str:
-    advice = "Write editing(name)" if gap.is_unique else "Run this script again to make it"
+    advice = (
+        "Write editing(name)" if gap.is_unique else "Run this script again to make it, or name it"
+    )
     return (
         f"the job has discarded this script's {_REPEATABLE} as a restart's, but the script that "
         f"made an edit at that place went on with another loop. {advice}"

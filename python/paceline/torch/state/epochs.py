@@ -139,6 +139,10 @@ class Epochs:
         self._loops, self._at_loop = self._loops + 1, self._state.own_values()
         self.own_loops.come_to(self.epoch, self._loops)
 
+    def is_loop_done(self) -> bool:
+        """Of one over own batches. An edit that the job has stands for all that came before it."""
+        return any(at >= self._loops for at in self._due.values()) and self.own_loops.recall()
+
     def note_loop_closed(self) -> None:
         self._has_other_rates = False
         self._rates_after_loop = encode(self._state.rates.saved()["rates"])
@@ -202,6 +206,7 @@ class Epochs:
         return self._state.changes()
 
     def propose_for_edit(self) -> None:
+        self.own_loops.note_edit()
         self._propose(self._for_edit(), {})
 
     def enter_edit(self, edit: str, is_in_weights: bool) -> None:

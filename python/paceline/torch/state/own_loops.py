@@ -1,5 +1,6 @@
 """How many of its own batches each rank has had in an epoch's loops."""
 
+from paceline.torch.state.rank import owner_of
 from paceline.torch.state.records import Records
 
 
@@ -8,10 +9,30 @@ class OwnLoops:
 
     def __init__(self, records: Records, epochs: str, rank: int | None) -> None:
         self._records, self._epochs, self._rank = records, epochs, rank
-        self.come_to(0, 0)
+        self._before_edit = f"loops of {owner_of(records, rank)} before an edit in epochs {epochs}"
+        self._epoch = self._loop = 0
+        self._trained: set[int] = set()  # The numbers of this epoch's that have had a gradient.
 
     def come_to(self, epoch: int, loop: int) -> None:
+        self._trained = self._trained if epoch == self._epoch else set()
         self._epoch, self._loop = epoch, loop
+
+    def note_gradient(self) -> None:
+        self._trained.add(self._loop)
+
+    def note_edit(self) -> None:
+        """This worker has come to one that the job has yet to make."""
+        if self._trained:
+            loops = {"epoch": self._epoch, "loops": sorted(self._trained)}
+            self._records.put(self._before_edit, loops)
+
+    def recall(self) -> bool:
+        """Whether an earlier launch has trained in this loop, and has then come to an edit."""
+        found = self._records.get(self._before_edit)
+        if found and found["epoch"] == self._epoch and self._loop in found["loops"]:
+            self.note_gradient()
+            return True
+        return False
 
     def note_end(self, batches: int, workers: int) -> None:
         """Of a loop that has trained, and has run out."""

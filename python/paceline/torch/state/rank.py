@@ -17,6 +17,13 @@ def rank_of(given: int | None) -> int | None:
     return int(rank) if (rank := os.environ.get("RANK", "")).isdecimal() else None
 
 
+def owner_of(records: Records, rank: int | None) -> str:
+    """What stands for a worker's own batches, through restarts."""
+    if rank is not None:
+        return f"rank {rank}"
+    return f"worker {records.worker.name}" if records.worker._is_named else "a nameless worker"
+
+
 class Seat:
     """A rank is one connected worker's."""
 

@@ -1,5 +1,6 @@
 """Which loop follows an edit. Only that tells a restart from another day's script at its top."""
 
+import sys
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -8,6 +9,7 @@ from paceline._conditions import Atom
 from paceline._errors import InvalidArgument
 from paceline._kept import Reader
 from paceline.torch.state.records import Records
+from paceline.torch.state.reruns import Reruns
 
 _UNFINISHED = "unfinished loop"
 _MOST_LOOPS = 4096  # Each rank may have a pass of its own.
@@ -21,11 +23,14 @@ class _Edit(NamedTuple):
 class Sequels:
     """A loop is known as `pass NAME` or `epochs NAME`. One over own batches has no name."""
 
-    def __init__(self, records: Records) -> None:
-        self._records, self.worker = records, records.worker
+    def __init__(self, records: Records, owner: str) -> None:
+        self._records, self.worker, self.reruns = records, records.worker, Reruns(records, owner)
         self._edits: dict[str, _Edit] = {}  # Since the last loop.
         self._daily: set[str] = set()  # The records of those that each day's script makes again.
         self._loop: str | None = None  # That this script has noted as unfinished.
+        self._finished: set[str] = set()  # Their note stays, for a restart before the next loop.
+        self._is_in_loop = False  # The latest has not run out.
+        self.is_cut_short = False  # It has left epochs() amid a loop that a restart goes on in.
         _unsaved.watch(self)
 
     def note_edit(self, record: str, objection: str | None, is_daily: bool = False) -> None:
@@ -41,13 +46,26 @@ class Sequels:
             if not self._add(edit, loop):
                 raise self._refusal(edit)
         self._edits = {}
-        self.end()
-        if self._daily and loop is not None and not (self.worker.stopped or is_finished()):
+        self._leave()
+        self._is_in_loop, self.is_cut_short = True, False
+        if not self._daily or loop is None or self.worker.stopped:
+            return
+        if is_finished():
+            self._finished.add(loop)
+        else:
             self._records.put(_UNFINISHED, {"loop": loop, "after": sorted(self._daily)})
             self._loop = loop
 
-    def end(self) -> None:
-        """The loop has run out, or the script has left it and gone on."""
+    def end(self, is_for_good: bool = True) -> None:
+        """The loop has run out. Only close() tells that the script has too, if it calls that."""
+        if is_for_good and self._loop and self.worker._is_in_block and not self.worker.stopped:
+            self._finished.add(self._loop)
+            self._loop = None
+            _unsaved.keep(self)
+        self._leave()
+        self._is_in_loop = False
+
+    def _leave(self) -> None:
         if self._loop is not None and not self.worker.stopped:
             self._forget_unfinished(self._loop)
             self._loop = None
@@ -60,7 +78,16 @@ class Sequels:
                 if edit.objection and edit.record in self._daily:
                     self._edits = {}
                     raise self._refusal(edit)
-            self.end()
+            if not (self.is_cut_short or sys.exc_info()[1]):  # As in a `finally`.
+                self._end_launch()
+
+    def _end_launch(self) -> None:
+        self._leave()
+        if self._finished:
+            self._forget_unfinished(*self._finished)
+            self._finished = set()
+        if not (self._is_in_loop or self.worker.stopped):
+            self.reruns.note_end()
 
     def _add(self, edit: _Edit, loop: str | None) -> bool:
         """False if a launch that has ended made the edit before other loops."""
@@ -83,11 +110,11 @@ class Sequels:
             self._forget_unfinished(found["loop"])  # So the next try makes the edit.
         return InvalidArgument(edit.objection)
 
-    def _forget_unfinished(self, loop: str) -> None:
+    def _forget_unfinished(self, *loops: str) -> None:
         records = self._records
 
         def plan() -> list[Atom]:
-            is_noted = (records.get(_UNFINISHED) or {}).get("loop") == loop
+            is_noted = (records.get(_UNFINISHED) or {}).get("loop") in loops
             return records.atoms(_UNFINISHED, None) if is_noted else []
 
         records.change([_UNFINISHED], plan, since=records.version())
