@@ -8,6 +8,7 @@ from typing import Any
 
 from paceline._errors import StepDropped
 from paceline._rewind import Rewinder
+from paceline._source_state import plain_state
 from paceline._spare import Spares, differs, is_standard
 from paceline._step import Step, Ticket
 
@@ -41,6 +42,7 @@ class Account:
         self.looks_ahead = False  # Its latest loop has prefetch=.
         self.source_holds_batches = False  # As a list does.
         self.changed_below = 0  # One past the last of those that a body has changed in place.
+        self.source_state: dict[str, Any] = {}  # As the latest draw has left it.
         self._entries: list[Entry] = []
         self._fresh: list[Any] = []  # A batch on its way there.
         self._spares, self._early_copies = Spares(), Spares(of_buffers=True)
@@ -67,6 +69,7 @@ class Account:
         """False if the source has run out. A copy is safe from a source that refills a buffer."""
         if not self._fresh:
             self._fetch(source)
+        self.source_state = plain_state(source)
         if not self._fresh:
             return False
         batch = self._early_copies.of(self._fresh[0]) if copies else self._fresh[0]

@@ -10,6 +10,7 @@ from paceline._bookmark import Bookmark
 from paceline._errors import StepDropped
 from paceline._look_ahead import LookAhead
 from paceline._rewind import Rewinder, can_index, may_index
+from paceline._source_state import can_be_moved, is_all_plain, plain_state
 from paceline._spare import is_standard
 
 
@@ -46,8 +47,23 @@ class LeftAccounts:
         self._kept = {key: it for key, it in self._kept.items() if it.account is not account}
 
     def _was_moved(self, kept: _Kept) -> bool:
-        """A script that asks for its cursor begins there, if its source can be moved at all."""
-        return kept.cursor_reads != self._bookmark.reads and not is_standard(kept.source())
+        """Only a script that has asked for its cursor can have put its source there."""
+        source, account = kept.source(), kept.account
+        if kept.cursor_reads == self._bookmark.reads or not can_be_moved(source):
+            return False
+        if account.rewinder.is_due() or not isinstance(source, Iterator):
+            return True
+        if plain_state(source) != account.source_state:
+            return True
+        account.settle()
+        if account.waiting() and not is_all_plain(source):
+            self.close(account)
+            raise StepDropped(
+                f"the last loop over this {type(source).__name__} has left batches unsaved, and "
+                "the script may or may not have moved it back to worker.cursor. Give steps() "
+                "itertools.chain(batches): the same one to go on, or a new one after a move"
+            )
+        return False
 
 
 def _require_none_drawn_early(batches: Any, account: Account) -> None:

@@ -87,6 +87,19 @@ def test_a_reader_that_is_put_at_the_cursor_gets_no_batch_twice(cluster, worker)
     assert counts(cluster, 6) == [1] * 6
 
 
+@pytest.mark.parametrize("has_file", [False, True])
+def test_a_look_at_the_cursor_loses_no_batch_in_silence(cluster, worker, has_file):
+    reader = Reader(4)
+    reader.file = sys.stdin if has_file else None
+    next(worker.steps(reader))
+    assert worker.cursor is None
+    if has_file:
+        with pytest.raises(paceline.StepDropped, match="chain"):
+            worker.steps(reader)
+    else:
+        assert [key for _, key in worker.steps(reader)] == [0, 1, 2, 3]
+
+
 def test_a_source_that_the_script_has_let_go_is_freed(worker):
     reader = Reader(6)
     alive = weakref.ref(reader)

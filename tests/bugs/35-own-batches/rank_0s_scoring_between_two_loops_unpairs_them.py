@@ -1,6 +1,6 @@
-"""If rank 0 scores between two loops of an epoch, the ranks train the second one after each other.
+"""If rank 0 scores between two loops of an epoch, the others train the second one without it.
 
-In lockstep, that makes 12 updates of one batch each, where 6 of two are due. There is no error.
+In lockstep, 6 updates of two batches are due. Rank 0 is refused, but only after rank 1 has trained.
 Kind: wrong answer
 Needs: plain use
 Promise: A1, and docs/pytorch.md, rule 6: "any rank may score in one of its own".
@@ -44,8 +44,12 @@ def launch(job, rank, seen):
         if rank == 0 and not verdict.CONTROL:
             for _ in optimizer.steps(range(2)):
                 optimizer.skip()
-        train(6)
-        seen[rank] = model.weight.item()
+        try:
+            train(6)
+        except paceline.InvalidArgument as error:
+            print("refused:", error)
+        else:
+            seen[rank] = model.weight.item()
     worker.close()
 
 
