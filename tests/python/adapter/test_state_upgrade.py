@@ -15,6 +15,7 @@ import paceline.torch as pt
 FORMATS = Path(__file__).parents[2] / "formats"
 sys.path.append(str(FORMATS))
 
+import record_edits  # noqa: E402
 from adapter_story import (  # noqa: E402
     BATCH,
     ITEMS,
@@ -225,3 +226,13 @@ def test_a_later_day_may_edit(job, restore, story):
     (model := Model()).load_state_dict(restore(story))
     script = days("day 3", "day 4", edit_before="day 3" if "launch" in story else "day 4")
     assert_close(on_job(job, script), in_pytorch(script, model))
+
+
+@pytest.mark.parametrize("story", record_edits.STORIES)
+def test_no_restart_repeats_a_clamp_that_0_8_0_has_gone_on_from(job, tmp_path, story):
+    with tarfile.open(FORMATS / "edits-0.8.0.tar.xz") as tar:
+        tar.extractall(tmp_path / "stored", filter="data")
+    paceline.restore(tmp_path / "stored" / story, job)
+    record_edits.launch(job, story, steps=0)
+    record_edits.launch(job, story)
+    assert paceline.observe(job).read({"weight": None})["weight"] == 5

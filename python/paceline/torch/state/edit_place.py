@@ -33,6 +33,9 @@ class EditPlace:
     def pin(self, mirror: Mirror) -> bool:
         """Shows the weights that the edit begins from, or else gives True and later ones."""
         records = self._records
+        if self._gap.has_unrecorded_edits(records):
+            mirror.show_newest()
+            return True
         with records.snapshot() as newest:
             has_gone_on = self.is_made() and self._is_past(newest)
         if has_gone_on:

@@ -30,7 +30,14 @@ class Gap(NamedTuple):
         return self.name if self.is_unique else None
 
     def close(self, records: Records) -> None:
-        records.put(self.record, {"session": None if self.is_unique else records.worker._session})
+        if not self.has_unrecorded_edits(records):
+            session = None if self.is_unique else records.worker._session
+            records.put(self.record, {"session": session, "has_edit_records": True})
+
+    def has_unrecorded_edits(self, records: Records) -> bool:
+        """Release 0.8.0 has gone on from it, and kept no record of its repeatable edits."""
+        found = records.get(self.record) if self.is_unique else None
+        return found is not None and "has_edit_records" not in found
 
     def is_closed(self, records: Records) -> bool:
         if (found := records.get(self.record)) is None:
