@@ -209,8 +209,9 @@ class Start:
             )
         if self._is_other(found):
             self._refuse_lost_load("other weights have started the job")
+        if not self.own.name and (tables := self._layout.lost_writes()):
             raise InvalidArgument(
-                f"this script has written {self._layout.lost_writes()} after convert(), but other "
+                f"this script has written {tables} after convert(), but other "
                 "weights have started the job, so these would be lost. Name a warm start with "
                 "Optimizer(..., start=NAME) on every worker, from the job's first launch on. If "
                 "they are only initial values, set them before convert(). To overwrite the job's, "
