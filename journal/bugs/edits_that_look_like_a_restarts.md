@@ -1,15 +1,17 @@
-# Some edits cannot be told from a restart's
+# Edits were taken for a restart's, or a restart's for new
 
 **Found by** reading the adapter's code.
 
-**How it showed.** A daily edit under yesterday's name is discarded before own batches or a pass over files. A repeatable edit at a script's top is made again by a restart between two passes. One after a stopped pass comes in that pass's middle.
+**How it showed.** A daily edit under yesterday's name was discarded beside own batches or a pass over files. A repeatable edit at a script's top was made again by a restart between two passes.
 
-**Cause.** In each case two scripts that mean different things make the same calls: a restart and a new day, or a last clamp before an export and an epoch's normalisation.
+**Cause.** Only the name of an unfinished loop told a restart from a new day.
 
-**Fix.** None: this is open. Put the day in a name, use `epochs()` around several passes, and write `if worker.stopped: break` before an epoch's edit.
+**Fix.** A launch tells the job that it has ended well, by `close()` after a loop that has run out. That is recorded for each owner of batches, since one rank may close before another is restarted.
+A later launch that both passes over the edit and trains is refused. In a `with` block, `close()` is sure to come, so the note of an unfinished loop stays until then.
 
-**What did not work.** The loop that follows tells them apart only if it has a name, and only after the block has ended. A clean `close()` does not mark a day's end, since one rank may close before another is restarted. A refusal would stop every ordinary restart, and the clamp after a loop.
+**Cost.** A commit at `close()`. A script that leaves its `with` block by an error or `sys.exit`, and is not restarted, has the next day's refused once if that has a repeatable edit at its top.
 
-**Cost.** None.
+**Left.** A repeatable edit after a stopped pass comes in that pass's middle, and a refusal would stop the manual's clamp after a loop. A script with no `with` may never close, so its note must go at the loop's end.
+`repeatable_edit_comes_in_mid_run.py` shows both.
 
-**Test.** The script `edits_that_look_like_a_restarts.py` is expected to fail.
+**Test.** The script of this name, which now needs PyTorch's result after the refusal, and `test_state_edit_places.py`.

@@ -9,7 +9,7 @@
 
 **Cost.** Outside `epochs()`, a whole fleet's restart in mid-pass needs a fingerprint, as one after a finished pass did. It can be added at the restart.
 
-**Left.** A worker that comes within `idle_timeout` of a kill finds the dead one still connected, and is let in.
+**Left.** A worker that comes just after a kill needed [another fix](new_data_just_after_a_kill_is_skipped.md).
 A pass that an earlier release began goes on once without one. A fingerprint that stays the same for other data [cannot be seen](finished_name_skips_other_data.md).
 
 **Test.** `k3_new_data_under_an_unfinished_pass_is_skipped.py` in tests/bugs. `tests/python/test_passes.py` has the workers that may go on.

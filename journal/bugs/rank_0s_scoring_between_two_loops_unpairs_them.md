@@ -4,7 +4,8 @@
 
 **Cause.** A loop over own batches is known by its number, which counts the scoring loops before it.
 
-**Open.** No fix has been tried. Counting only loops that train is not enough: a rank that scores while the others train looks like one that has skipped every batch of their loop.
+**Open.** In lockstep the rank that has scored is now refused at its next gradient, but the others have trained by then. They cannot wait for it, since its skipped batches take clocks too.
+Counting only loops that train is not enough: a rank that scores while the others train looks like one that has skipped every batch of their loop.
 Score over the loader itself there, without `steps()`.
 
-**Test.** `rank_0s_scoring_between_two_loops_unpairs_them.py` in tests/bugs.
+**Test.** `rank_0s_scoring_between_two_loops_unpairs_them.py` in tests/bugs. `test_state_meetings.py` has the refusal.
