@@ -20,8 +20,9 @@ struct Format {
   std::string_view name;
   uint64_t version = 0;
 };
-constexpr Format kStorageFormat = {"storage", 5};  // Of a replica's folder.
-constexpr Format kCheckpointFormat = {"checkpoint", 2};
+// Both rise with the ledger's rules, or an earlier release would skip the fields that it lacks.
+constexpr Format kStorageFormat = {"storage", 6};  // Of a replica's folder.
+constexpr Format kCheckpointFormat = {"checkpoint", 3};
 
 constexpr size_t kBlockBytes = 4096;
 
