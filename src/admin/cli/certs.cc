@@ -48,6 +48,18 @@ void CertifyNodesOf(const Job& job) {
           : "TLS is now on. Start no node or worker from an earlier folder.");
 }
 
+void LeaveNodesOf(const Job& job, bool has_other_work) {
+  const fs::path folder = job.file.parent_path() / kTlsFolder;
+  if (!has_other_work) {
+    throw InvalidArgument(
+        fmt::format("the job already has certificates, and their authority's key is not in {}: "
+                    "renew them where they were made, or remove [tls] from the job file",
+                    folder.string()));
+  }
+  UntieIfKeptElsewhere(folder);
+  fmt::print("The nodes' certificates stay as they are. Renew them where they were made.\n");
+}
+
 void Certify(const Job& job) {
   if (HasUntiedAuthority(job)) {
     fmt::print(
@@ -56,8 +68,10 @@ void Certify(const Job& job) {
         "shut them out, replace the secret once more, and run this again.\n");
   }
   const std::string obstacle = ObstacleToTls(job);
-  if (obstacle.empty()) CertifyNodesOf(job);
+  const bool is_foreign = NodesAreCertifiedElsewhere(job);
+  if (obstacle.empty() && !is_foreign) CertifyNodesOf(job);
   const std::optional<TlsFiles> client = CertifyEtcd(job);
+  if (is_foreign) LeaveNodesOf(job, /*has_other_work=*/client.has_value());
   if (!obstacle.empty()) fmt::print("The nodes' TLS stays off, since {}.\n", obstacle);
   if (!client) return;
   if (!job.etcd.tls) AppendSection(job, "etcd.tls", *client);

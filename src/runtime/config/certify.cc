@@ -32,14 +32,13 @@ const char* MemberName(const Job& job) { return job.etcd_members.empty() ? "etcd
 
 }  // namespace
 
+bool NodesAreCertifiedElsewhere(const Job& job) {
+  return job.credentials.tls &&
+         !CanRenew(*job.credentials.tls, job.file.parent_path() / kTlsFolder, "node");
+}
+
 TlsFiles CertifyNodes(const Job& job) {
   const fs::path folder = job.file.parent_path() / kTlsFolder;
-  if (job.credentials.tls && !CanRenew(*job.credentials.tls, folder, "node")) {
-    throw InvalidArgument(
-        fmt::format("the job already has certificates, and their authority's key is not in {}: "
-                    "renew them where they were made, or remove [tls] from the job file",
-                    folder.string()));
-  }
   std::vector<std::string> addresses;
   const auto add = [&](const NodeSpec& node) {
     addresses.insert(addresses.end(), {node.address, node.http});

@@ -13,7 +13,9 @@ constexpr const char* kEtcdUser = "paceline";
 constexpr const char* kTlsFolder = "tls";
 constexpr const char* kEtcdTlsFolder = "etcd-tls";
 
-// Returns the nodes' files. Throws InvalidArgument if the job has some that were made elsewhere.
+// Whether the nodes have certificates that this folder cannot renew.
+bool NodesAreCertifiedElsewhere(const Job& job);
+// For any other job. Returns the nodes' files.
 TlsFiles CertifyNodes(const Job& job);
 // Returns the client's files. None if etcd has no TLS, or certificates that were made elsewhere.
 std::optional<TlsFiles> CertifyEtcd(const Job& job);

@@ -30,11 +30,18 @@ Authority AuthorityForSecret(const Job& job, const fs::path& folder) {
 
 std::vector<fs::path> SecretTies(const Job& job) {
   std::vector<fs::path> ties;
-  for (const char* folder : {kTlsFolder, kEtcdTlsFolder}) {
-    fs::path tie = job.file.parent_path() / folder / kTieFile;
-    if (exists(tie)) ties.push_back(std::move(tie));
-  }
+  const auto add = [&](const std::optional<TlsFiles>& used, const char* name, const char* holder) {
+    const fs::path folder = job.file.parent_path() / name;
+    const bool is_used = used && used->certificate == TlsFilesIn(folder, holder).certificate;
+    if (is_used && exists(folder / kTieFile)) ties.push_back(folder / kTieFile);
+  };
+  add(job.credentials.tls, kTlsFolder, "node");
+  add(job.etcd.tls, kEtcdTlsFolder, "client");
   return ties;
+}
+
+void UntieIfKeptElsewhere(const fs::path& folder) {
+  if (!HoldsAuthority(folder)) remove(folder / kTieFile);
 }
 
 bool HasUntiedAuthority(const Job& job) {

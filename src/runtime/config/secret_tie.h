@@ -13,8 +13,10 @@ namespace paceline {
 // The authority in `folder`. It is made anew if there is none, or if it has served another secret.
 Authority AuthorityForSecret(const Job& job, const std::filesystem::path& folder);
 
-// The files of this job's folder that tie an authority to a secret.
+// The files of this job's folder that tie an authority which it uses to a secret.
 std::vector<std::filesystem::path> SecretTies(const Job& job);
+// An authority whose key is not in `folder` is the operator's to replace.
+void UntieIfKeptElsewhere(const std::filesystem::path& folder);
 // Whether the folder can sign for etcd, with an authority from before there were ties.
 bool HasUntiedAuthority(const Job& job);
 // Throws InvalidArgument if the folder's certificates are those of another secret.

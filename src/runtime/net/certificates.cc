@@ -147,8 +147,11 @@ Authority::Authority(fs::path folder) : folder_(std::move(folder)) {
 
 void Authority::Replace() const {
   const TlsFiles own = TlsFilesIn(folder_, kAuthority);
+  std::string suffix = ".former";
+  for (int nth = 2; fs::exists(own.key.string() + suffix); ++nth)
+    suffix = ".former-" + std::to_string(nth);
   for (const fs::path& file : {own.certificate, own.key})
-    fs::copy(file, file.string() + ".former", fs::copy_options::overwrite_existing);
+    fs::copy(file, file.string() + suffix, fs::copy_options::overwrite_existing);
   Save(NewAuthority(), own);
 }
 

@@ -23,7 +23,8 @@ class Authority {
   // Makes the folder and the authority, unless they exist.
   explicit Authority(std::filesystem::path folder);
 
-  // Makes a new one, so that no earlier certificate is accepted. The old files end in .former.
+  // Makes a new one, so that no earlier certificate is accepted. The old files end in .former,
+  // or in .former-2 and so on.
   void Replace() const;
 
   // Each writes NAME.pem and NAME.key. A server's certificate also serves as a client's, and names
