@@ -11,7 +11,6 @@ Cause: python/paceline/torch/model/names.py:_rewrapped takes a prefix for a wrap
   model's other names match without it.
 """
 
-# Open: wrong answer.
 import torch
 from torch import nn
 

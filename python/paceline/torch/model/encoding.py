@@ -23,7 +23,7 @@ _TYPES = {
     **{f"I{bits}": getattr(torch, f"int{bits}") for bits in (8, 16, 32, 64)},
     **{f"U{bits}": getattr(torch, f"uint{bits}") for bits in (8, 16, 32, 64)},
 }
-_TYPE_NAMES = {dtype: name for name, dtype in _TYPES.items()}
+TYPE_NAMES = {dtype: name for name, dtype in _TYPES.items()}
 _ARCHIVE = b"PK"
 _NUMPY: list[Any] = [
     np.ndarray,
@@ -36,8 +36,8 @@ _allowing = threading.Lock()  # PyTorch has one list of allowed classes for all 
 
 
 def encode(value: Any) -> bytes:
-    if isinstance(value, Tensor) and value.layout == torch.strided and value.dtype in _TYPE_NAMES:
-        line = " ".join([_TYPE_NAMES[value.dtype], *map(str, value.shape)])
+    if isinstance(value, Tensor) and value.layout == torch.strided and value.dtype in TYPE_NAMES:
+        line = " ".join([TYPE_NAMES[value.dtype], *map(str, value.shape)])
         copy = on_host([value.detach()])[0].clone()  # NumPy's view would forbid a later resize_().
         words = copy.view(torch.int16) if copy.dtype == torch.bfloat16 else copy
         return f"{line}\n".encode() + words.numpy().tobytes()

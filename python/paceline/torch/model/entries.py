@@ -12,9 +12,9 @@ from torch import Tensor
 from paceline._conditions import Atom
 from paceline._errors import InvalidArgument
 from paceline._kept import Kept, Reader
-from paceline.torch.model.encoding import encode, require_readable
+from paceline.torch.model.encoding import decode, encode, require_readable
 from paceline.torch.model.slots import Entry, Slot
-from paceline.torch.model.stored import TABLE
+from paceline.torch.model.stored import TABLE, Shape
 from paceline.torch.tables.devices import differing
 from paceline.torch.tables.intercept import plain
 
@@ -39,6 +39,17 @@ def values_of(reader: Reader, names: Collection[str]) -> dict[str, bytes]:
     }
     found = kept.read(reader, places.values())
     return values | {name: found[record] for name, record in places.items()}
+
+
+def find_entries(reader: Reader, entries: Mapping[str, Entry]) -> dict[str, Shape]:
+    """The shapes of those that have a record, described or not. An empty one was deleted."""
+    records = Kept(TABLE).read(reader, map(record_of, entries))
+    found = values_of(reader, [name for name in entries if records.get(record_of(name))])
+    shapes: dict[str, Shape] = dict.fromkeys(found)
+    for name, data in found.items():
+        if isinstance(entries[name], Slot) and isinstance(value := decode(data), Tensor):
+            shapes[name] = tuple(value.shape)
+    return shapes
 
 
 def atom_of(name: str, value: Any) -> Atom:

@@ -48,16 +48,21 @@ class Misfit:
         return Skipped(self.missing, self.unexpected, list(self.mismatched))
 
 
-def compare(inventory: Inventory, stored: Stored) -> Misfit:
+def compare(inventory: Inventory, stored: Stored, takes_left: bool = False) -> Misfit:
+    """What an earlier model has left counts as missing. It must fit, too, if `takes_left`."""
     ours, theirs, misfit = inventory.describe(), stored.model, Misfit()
-    shapes = ours.tables | ours.entries
+    shapes, entries = ours.tables | ours.entries, stored.held_entries
     if theirs:
         misfit.unexpected = [name for name in theirs.tables | theirs.entries if name not in shapes]
         misfit.missing += inventory.unkept
     for name, shape in shapes.items():
         found: Shape
-        if name in stored.entries:
-            found = stored.entries[name]
+        if theirs and name not in theirs.tables and name not in theirs.entries:
+            misfit.missing.append(name)
+            if not takes_left or (name not in entries and name not in stored.tables):
+                continue
+        if name in entries:
+            found = entries[name]
             if None not in (found, shape) and found != shape and _changes_size(name, stored):
                 continue
         elif name not in stored.tables:
@@ -65,8 +70,6 @@ def compare(inventory: Inventory, stored: Stored) -> Misfit:
             misfit.missing += [name] if theirs or name in ours.tables else []
             continue
         else:
-            if theirs and name not in theirs.tables:  # An earlier model has left that table.
-                misfit.missing.append(name)
             found = _stored_shape(name, shape, inventory, stored, misfit)
         if found != shape:
             misfit.mismatched[name] = f"it has {_words(shape)}, not {_words(found)}"
@@ -83,7 +86,7 @@ def _stored_shape(
         if not (converted and shape and shape[1] == table.dim):
             return rows, table.dim
         misfit.grown |= {name: rows} if rows and rows < converted.weight.shape[0] else {}
-        return rows or shape[0], table.dim
+        return rows or max(converted.weight.shape[0], stored.least_rows(name)), table.dim
     if converted:
         misfit.mismatched[name] = "it is stored dense, so make it on the CPU"
     if (found := stored.shape(name)) is not None:
@@ -105,7 +108,8 @@ def leave_out(inventory: Inventory, names: list[str], stored: Stored) -> None:
 
 
 def _changes_size(entry: str, stored: Stored) -> bool:
-    return bool(decode(values_of(stored.reader, [entry])[entry]).shape != stored.entries[entry])
+    value = decode(values_of(stored.reader, [entry])[entry])
+    return bool(value.shape != stored.held_entries[entry])
 
 
 def _words(shape: Shape) -> str:

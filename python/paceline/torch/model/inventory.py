@@ -11,6 +11,7 @@ from torch import Tensor, nn
 
 from paceline._errors import InvalidArgument
 from paceline._options import Constant
+from paceline.torch.model.encoding import TYPE_NAMES
 from paceline.torch.model.names import match_names
 from paceline.torch.model.slots import Entry, ExtraState, Slot
 from paceline.torch.model.stored import Description, Shape, Stored, size_of
@@ -74,6 +75,7 @@ class Inventory:
     collections: list[tuple[Table, Conversion]] = field(default_factory=list)
     unkept: list[str] = field(default_factory=list)  # Only a module's own code saves these.
     kept_dense: dict[str, Conversion] = field(default_factory=dict)  # As the job has them.
+    aliases: dict[str, str] = field(default_factory=dict)  # Stored names, if the model's differ.
 
     def take_over(self) -> list[Table]:
         """Every weight that has sparse tables."""
@@ -97,7 +99,10 @@ class Inventory:
         tables |= {name: slot.shape() for name, slot in self.buffers.items()}
         for weight, _ in self.collections:
             tables |= {name: (None, dim) for name, dim in weight.rows.dims.items()}
-        return Description(tables, {name: each.shape() for name, each in self.entries.items()})
+        entries: dict[str, Shape] = {name: each.shape() for name, each in self.entries.items()}
+        types = {name: TYPE_NAMES.get(it.get().dtype, "F32") for name, it in self.buffers.items()}
+        types = {name: it for name, it in types.items() if it != "F32"}
+        return Description(tables, entries, types=types, aliases=self.aliases)
 
 
 def unwrap(model: nn.Module) -> nn.Module:
@@ -112,7 +117,11 @@ def unwrap(model: nn.Module) -> nn.Module:
 
 
 def take_inventory(
-    model: nn.Module, stored: Stored, names: Mapping[str, str], merges: Mapping[str, Merge]
+    model: nn.Module,
+    stored: Stored,
+    names: Mapping[str, str],
+    merges: Mapping[str, Merge],
+    strict: bool,
 ) -> Inventory:
     """Changes nothing. `names` are the user's own matches of the model's names to stored ones."""
     model = unwrap(model)
@@ -123,10 +132,11 @@ def take_inventory(
     wanted = {name: {size_of(it.shape())} for name, it in (found.buffers | found.entries).items()}
     for name, weight in weights.items():
         wanted[name] = {weight.numel(), -weight.shape[1]} if weight.dim() == 2 else {weight.numel()}
-    tables = match_names(wanted, sizes, names)
+    tables = match_names(wanted, sizes, names, stored.model, strict)
     _refuse_repeats([*tables.values(), *own_names])
 
     named = Inventory(collections=found.collections, unkept=found.unkept)
+    named.aliases = {name: table for name, table in tables.items() if name != table}
     named.buffers = {tables[name]: slot for name, slot in found.buffers.items()}
     named.merges = {tables[name]: merge for name, merge in found.merges.items()}
     named.entries = {tables[name]: entry for name, entry in found.entries.items()}

@@ -17,7 +17,7 @@ from paceline.torch.model.counts import require_exact, require_exact_counts
 from paceline.torch.model.declare import Declarer, RuleOf, joined
 from paceline.torch.model.dense import Dense
 from paceline.torch.model.encoding import decode, encode, require_readable
-from paceline.torch.model.entries import atom_of, values_of
+from paceline.torch.model.entries import atom_of, find_entries, record_of, values_of
 from paceline.torch.model.expiry import padding_atoms
 from paceline.torch.model.fit import Misfit, compare
 from paceline.torch.model.inventory import Inventory, Merge, take_inventory, unwrap
@@ -77,8 +77,13 @@ class Layout:
         self.version = self._observer.read({}).version
         self._stored = Stored.in_job(self._observer)
         self.is_described = self._stored.model is not None
+        in_use = set(self._stored.model.tables if self._stored.model else ())
         self._dropped = _take_dropped(self._stored)
-        self.inventory = take_inventory(self.model, self._stored, self._names, self._merges)
+        self._to_remake = self._dropped & in_use
+        self.inventory = take_inventory(
+            self.model, self._stored, self._names, self._merges, self._strict
+        )
+        self._find_undescribed_entries()
         self._declarer = Declarer(self.inventory)
         self._misfit = self._judge()
 
@@ -167,15 +172,18 @@ class Layout:
         atoms = [atom_of(name, self._first_value(name)) for name in self.inventory.entries]
         description = self.inventory.describe()
         description.values, description.written = self._checksums(self.tables), self._written
+        if self._stored.model:
+            description.succeed(self._stored.model)
         return [*atoms, *_describing(description)]
 
     def growing_atoms(self) -> list[Atom]:
         """What a job that has started lacks of this model, after declare()."""
         inventory, stored = self.inventory, self._stored
         new, renewed = self._new_entries(), self._created | self._misfit.grown.keys()
-        description = inventory.describe()
-        description.entries |= {it: stored.entries[it] for it in description.entries.keys() - new}
+        description, held = inventory.describe(), stored.held_entries
+        description.entries |= {it: held[it] for it in description.entries.keys() - new}
         if stored.model:
+            description.succeed(stored.model)
             description.start, description.values = stored.model.start, dict(stored.model.values)
             kept = stored.model.written.keys() - renewed
             description.written = {it: stored.model.written[it] for it in kept}
@@ -186,13 +194,16 @@ class Layout:
         atoms = [atom_of(name, self._first_value(name)) for name in new]
         for name, value in self._entering_buffers().items():
             atoms.append((name, to_host([value])[0].ravel()))
-        for name, first in self._misfit.grown.items():
-            atoms += _rows_atom(
-                name, self._declarer.new_rows(name, first, stored.tables[name].init)
-            )
+        pieces = {
+            name: list(self._declarer.new_rows(name, first, stored.tables[name].init))
+            for name, first in self._misfit.grown.items()
+        }
         returning = stored.tables.keys() & self._misfit.missing & self.tables.keys()
         for name in (it for it in returning - self._created if stored.tables[it].expire_after):
-            atoms += padding_atoms(self.model, name, self.tables[name])
+            for _, rows in padding_atoms(self.model, name, self.tables[name]):
+                pieces.setdefault(name, []).append(rows)
+        for name, rows in pieces.items():
+            atoms += _rows_atom(name, iter(rows))
         description.values |= self._checksums(self._misfit.grown)
         return [*atoms, *_describing(description)]
 
@@ -201,7 +212,7 @@ class Layout:
         inventory, stored = self.inventory, Stored.in_job(self._observer, timeout)
         misfit = compare(inventory, stored)
         missing = [it for it in misfit.missing if it not in inventory.unkept]
-        missing += inventory.buffers.keys() & stored.entries.keys()
+        missing += {*inventory.parameters, *inventory.buffers} & stored.entries.keys()
         missing += inventory.entries.keys() - stored.entries.keys() - set(missing)
         if missing and stored.model is None:
             raise rolled_back_past_tables()
@@ -213,18 +224,18 @@ class Layout:
         Kept(TABLE).declare(worker)  # A checkpoint of release 0.2.0 lacks it.
 
     def _judge(self) -> Misfit:
-        misfit, model = compare(self.inventory, self._stored), self._stored.model
+        misfit, model = compare(self.inventory, self._stored, takes_left=True), self._stored.model
         if self._strict and self.inventory.unkept:
             raise InvalidArgument(
                 f"the job cannot keep {self.inventory.unkept} of the model's state_dict(). Make "
                 "them buffers, or give them in get_extra_state(). strict=False leaves them out"
             )
-        if left := sorted(self.inventory.entries.keys() & (model.tables if model else ())):
+        if left := sorted(self.inventory.entries.keys() & (model.held_tables if model else ())):
             raise InvalidArgument(
                 f"the job keeps {left} as buffers that steps change. Name them in buffers= again, "
                 "or start them afresh with `paceline table drop`"
             )
-        can_change = misfit.grown.keys() | self._stored.entries.keys()
+        can_change = misfit.grown.keys() | self._stored.held_entries.keys()
         fixed = {name: it for name, it in misfit.mismatched.items() if name not in can_change}
         Misfit(mismatched=fixed).refuse(
             "the job",
@@ -232,7 +243,7 @@ class Layout:
             "from an export, with load(strict=False)",
         )
         # A table that was dropped is meant to be made again.
-        misfit.missing = [it for it in misfit.missing if model and it not in self._dropped]
+        misfit.missing = [it for it in misfit.missing if model and it not in self._to_remake]
         if self._strict:
             misfit.refuse(
                 "the job",
@@ -242,27 +253,37 @@ class Layout:
         return misfit
 
     def _grows(self) -> bool:
-        moved = self.inventory.buffers.keys() & self._stored.entries.keys()
         missing = set(self._misfit.missing) - set(self.inventory.unkept)
-        return bool(self._misfit.mismatched or missing or moved or self._new_entries())
+        return bool(self._misfit.mismatched or missing or self._moved() or self._new_entries())
 
     def _checksums(self, names: Iterable[str]) -> dict[str, int]:
         return {it: self._declarer.checksum_of_values(it) for it in self.tables.keys() & names}
 
+    def _moved(self) -> set[str]:
+        """The job's entries that need a table now, as they are in buffers= or are parameters."""
+        dense = {*self.inventory.parameters, *self.inventory.buffers}
+        return dense & self._stored.held_entries.keys()
+
     def _entering_buffers(self) -> dict[str, Tensor]:
-        """The job's values of those that are new in buffers=."""
-        moved = self.inventory.buffers.keys() & self._stored.entries.keys()
-        found = values_of(self._observer, moved - self._misfit.mismatched.keys())
+        """The job's values of those that move to a table."""
+        found = values_of(self._observer, self._moved() - self._misfit.mismatched.keys())
         return {name: decode(value) for name, value in found.items()}
 
     def _new_entries(self) -> set[str]:
-        entries = self.inventory.entries.keys()
-        return (entries - self._stored.entries.keys()) | (entries & self._misfit.mismatched.keys())
+        fitting = self._stored.held_entries.keys() - self._misfit.mismatched.keys()
+        return self.inventory.entries.keys() - fitting
+
+    def _find_undescribed_entries(self) -> None:
+        """Up to release 0.8.0, only their records tell of those that an earlier model has left."""
+        if model := self._stored.model:
+            known = {*model.held_entries, *self._stored.tables, *self._dropped}
+            others = {name: it for name, it in self.inventory.entries.items() if name not in known}
+            model.left_entries |= find_entries(self._observer, others)
 
     def _first_value(self, name: str) -> Any:
         """Before release 0.3.0 most buffers had a table."""
         value, table = self.inventory.entries[name].get(), self._stored.tables.get(name)
-        is_in_table = name not in self._stored.entries and isinstance(value, Tensor)
+        is_in_table = name not in self._stored.held_entries and isinstance(value, Tensor)
         if table and is_in_table and table.size == value.numel():
             stored = self._observer.read(Packed.dense([name]))[name]
             return typed_like([stored.reshape(value.shape)], [value])[0]
@@ -272,11 +293,13 @@ class Layout:
         """First, or readers would take the new tables for those that were described."""
         while self._dropped and self._stored.model is not None:
             interim, shapes = copy.deepcopy(self._stored.model), self.inventory.describe().tables
-            interim.tables |= {name: shapes[name] for name in self._dropped & shapes.keys()}
+            interim.tables |= {name: shapes[name] for name in self._to_remake & shapes.keys()}
+            # A buffer still has the record from before it entered buffers=.
+            records = {record_of(name): b"" for name in self._dropped}
             topics = [DESCRIPTION]
             as_read = Condition(self.version, self.version, watched=topics, written=topics)
             conflict, version, _ = Kept(TABLE).write(
-                worker, {DESCRIPTION: interim.encode()}, as_read
+                worker, records | {DESCRIPTION: interim.encode()}, as_read
             )
             if conflict:
                 self.read_again()
@@ -322,7 +345,9 @@ def _take_dropped(stored: Stored) -> set[str]:
     """Takes the tables that were dropped out of the description."""
     if (model := stored.model) is None:
         return set()
-    dropped = model.tables.keys() - stored.tables.keys()
+    dropped = model.held_tables.keys() - stored.tables.keys()
+    model.left_tables = {name: it for name, it in model.left_tables.items() if name not in dropped}
+    model.types = {name: it for name, it in model.types.items() if name not in dropped}
     model.tables = {name: it for name, it in model.tables.items() if name not in dropped}
     model.values = {name: it for name, it in model.values.items() if name in stored.tables}
     model.written = {name: it for name, it in model.written.items() if name in stored.tables}

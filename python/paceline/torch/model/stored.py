@@ -30,6 +30,29 @@ class Description:
     start: list[int] = field(default_factory=list)  # Of releases up to 0.7.0.
     values: dict[str, int] = field(default_factory=dict)  # Checksums of values=, where known.
     written: dict[str, Written] = field(default_factory=dict)  # What tables began from, likewise.
+    types: dict[str, str] = field(default_factory=dict)  # Of buffers in tables, unless float32.
+    # What earlier models had and this one lacks. The job still holds it.
+    left_tables: dict[str, Shape] = field(default_factory=dict)
+    left_entries: dict[str, Shape] = field(default_factory=dict)
+    # The stored name for each other name that a trainer has used. Unknown up to release 0.8.0.
+    aliases: dict[str, str] | None = None
+
+    @property
+    def held_tables(self) -> dict[str, Shape]:
+        return self.left_tables | self.tables
+
+    @property
+    def held_entries(self) -> dict[str, Shape]:
+        return self.left_entries | self.entries
+
+    def succeed(self, earlier: "Description") -> None:
+        """Takes over what must not be forgotten when this replaces it."""
+        own = self.tables | self.entries
+        self.left_tables = {name: it for name, it in earlier.held_tables.items() if name not in own}
+        self.left_entries = {
+            name: it for name, it in earlier.held_entries.items() if name not in own
+        }
+        self.aliases = (earlier.aliases or {}) | (self.aliases or {})
 
     def encode(self) -> bytes:
         return json.dumps({"format": _FORMAT, **vars(self)}).encode()
@@ -39,9 +62,17 @@ class Description:
         fields = json.loads(data)
         if fields["format"] > _FORMAT:
             raise InvalidArgument("a later release of Paceline has described this model: upgrade")
-        tables, entries = _shapes(fields["tables"]), _shapes(fields["entries"])
-        written = {name: Written(*it) for name, it in fields.get("written", {}).items()}
-        return Description(tables, entries, fields["start"], fields.get("values", {}), written)
+        return Description(
+            tables=_shapes(fields["tables"]),
+            entries=_shapes(fields["entries"]),
+            start=fields["start"],
+            values=fields.get("values", {}),
+            written={name: Written(*it) for name, it in fields.get("written", {}).items()},
+            types=fields.get("types", {}),
+            left_tables=_shapes(fields.get("left_tables", {})),
+            left_entries=_shapes(fields.get("left_entries", {})),
+            aliases=fields.get("aliases"),
+        )
 
 
 @dataclass
@@ -72,21 +103,26 @@ class Stored:
     def entries(self) -> dict[str, Shape]:
         return self.model.entries if self.model else {}
 
+    @property
+    def held_entries(self) -> dict[str, Shape]:
+        return self.model.held_entries if self.model else {}
+
     def sizes(self) -> dict[str, int]:
         """As match_names takes them."""
         tables = {name: -it.dim or it.size for name, it in self.tables.items()}
-        return tables | {name: size_of(shape) for name, shape in self.entries.items()}
+        return tables | {name: size_of(shape) for name, shape in self.held_entries.items()}
 
     def shape(self, table: str) -> Shape:
         """Of a dense table, or None if only its size is known."""
-        info, described = self.tables[table], self.model.tables.get(table) if self.model else None
+        info = self.tables[table]
+        described = self.model.held_tables.get(table) if self.model else None
         if described is not None and size_of(described) == info.size:
             return described
         return info.shape if len(info.shape) > 1 else None
 
     def rows(self, table: str, was_uploaded: bool) -> int | None:
         """How many a sparse table's nn.Embedding had, if that is known."""
-        if self.model and (shape := self.model.tables.get(table)):
+        if self.model and (shape := self.model.held_tables.get(table)):
             return shape[0]
         info = self.tables[table]
         if (
@@ -99,6 +135,12 @@ class Stored:
             if len(keys) and int(keys[-1]) == len(keys) - 1:
                 return len(keys)
         return None
+
+    def least_rows(self, table: str) -> int:
+        """Of a table that a model has left with no record of its size, as up to release 0.8.0."""
+        if self.keys and self.model and len(keys := self.keys(table)):
+            return int(keys[-1]) + 1
+        return 0
 
 
 def size_of(shape: Shape) -> int:

@@ -39,7 +39,7 @@ def load(
     with paceline.load_export(path, *later) as export:
         stored = Stored.in_copy(export)
         require_started(stored, str(path))
-        inventory = take_inventory(model, stored, names or {}, {})
+        inventory = take_inventory(model, stored, names or {}, {}, strict)
         misfit = compare(inventory, stored)
         if strict:
             misfit.refuse(str(path), "With strict=False, the model takes what fits")
@@ -47,7 +47,10 @@ def load(
             raise InvalidArgument("this model is connected to a job: load into a fresh one")
         skipped = misfit.missing + [it for it in misfit.mismatched if it not in misfit.grown]
         embeddings = dict(inventory.converted)
-        grown_dense = _grown_dense(model, inventory.parameters, stored)
+        resized = {
+            name: it for name, it in inventory.parameters.items() if name in misfit.mismatched
+        }
+        grown_dense = _grown_dense(model, resized, stored)
         leave_out(inventory, skipped, stored)
         for name, converted in inventory.converted.items():
             _require_room(export, name, rows=converted.weight.shape[0])

@@ -18,8 +18,13 @@ class Watch:
         self, model: nn.Module, stored: Stored, names: Mapping[str, str], strict: bool
     ) -> None:
         require_started(stored, "the job")
-        self.inventory, self._strict = take_inventory(model, stored, names, {}), strict
+        self.inventory, self._strict = take_inventory(model, stored, names, {}, strict), strict
         misfit = compare(self.inventory, stored)
+        if stored.model is None and stored.tables.keys().isdisjoint(self.inventory.tables()):
+            raise InvalidArgument(
+                f"the job has no tables for {self.inventory.tables()}, and so nothing of this "
+                "model. Try again once a trainer has made its optimizer"
+            )
         needed = [name for name in misfit.missing if name in self.inventory.without_rows()]
         Misfit(needed, [], misfit.mismatched).refuse(
             "the job", "Use the model that it trains, or an export and load(strict=False)"
@@ -27,28 +32,39 @@ class Watch:
         if strict:
             misfit.refuse("the job", "With strict=False, the model takes what the job has of it")
         self.skipped = misfit.report("the job")
+        self._own = {*self.inventory.tables(), *self.inventory.entries}
         leave_out(self.inventory, misfit.missing, stored)
         self._tables = [stored.tables[name] for name in self.inventory.tables()]
-        self._fitted, self._kept = stored.model, Kept(TABLE)
+        self._is_described = stored.model is not None  # Not if it is by hand, or from before 0.3.0.
+        self._fitted, self._kept = stored.model or self.inventory.describe(), Kept(TABLE)
 
     def tables(self) -> list[str]:
-        return [*self.inventory.tables(), *([TABLE] if self._fitted else [])]
+        return [*self.inventory.tables(), TABLE]
 
     def require_same_model(self, version: Reader) -> None:
-        if self._fitted is None:
+        then, now = self._fitted, self._description_in(version)
+        if now is None:
+            if self._is_described:
+                raise InvalidArgument("the job no longer holds a whole model")
             return
-        if not (found := self._kept.read(version, [DESCRIPTION])):
-            raise InvalidArgument("the job no longer holds a whole model")
-        latest = Description.decode(found[DESCRIPTION])
-        then, now = (each.tables | each.entries for each in (self._fitted, latest))
-        changed = {name for name, _ in then.items() ^ now.items()}
+        # A name that moves between the two is kept elsewhere from then on.
+        changed = {name for name, _ in then.tables.items() ^ now.tables.items()}
+        changed |= {name for name, _ in then.entries.items() ^ now.entries.items()}
         if not self._strict:
-            used = {*self.inventory.tables(), *self.inventory.entries}
-            changed &= used.union(self.skipped.missing_keys)
+            changed &= self._own
         if changed:
             raise InvalidArgument(
                 f"the job now trains another model, which differs in {sorted(changed)}"
             )
+
+    def _description_in(self, version: Reader) -> Description | None:
+        try:
+            found = self._kept.read(version, [DESCRIPTION])
+        except InvalidArgument:
+            if self._is_described:
+                raise
+            return None  # The first trainer makes its table.
+        return Description.decode(found[DESCRIPTION]) if found else None
 
     def require_same_tables(self, version: paceline.Model) -> None:
         for then in self._tables:
