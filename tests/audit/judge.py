@@ -385,11 +385,30 @@ def optimizers_keep_their_state(history):
         yield "the average is just the weights, or Shampoo has left some as they began"
 
 
+def steps_that_may_be_clocks(history, held, by_clock):
+    """Those in async that end over two windows of their worker's, with no new clock proved."""
+    firsts = sorted(
+        (min(step.pushed_at for step in steps), min(map(history.known_saved, steps)))
+        for steps in by_clock.values()
+    )
+    soonest = [*accumulate((saved for _, saved in reversed(firsts)), min, initial=inf)][::-1]
+    lives = defaultdict(list)
+    for step in held:
+        if step.bound is None:
+            lives[step.lane, step.life].append(step)
+    for steps in lives.values():
+        for first, last in zip(steps, steps[2 * WINDOW :], strict=False):
+            after = bisect_left(firsts, (history.known_saved(first) + history.skew,))
+            if soonest[after] + history.skew >= last.pushed_at:
+                yield last
+
+
 @rule
 def rows_expire_on_time(history):
     """On every shard at once. A row's age is how many clocks got their first step after its round.
 
     That may be a lower clock than its own, if its worker has skipped it and overtaken the others.
+    In async, so do the steps behind a front that stands still.
     """
     for state in states(history):
         held, kept = history.steps_in(state), dict(state["fleeting"])
@@ -399,6 +418,7 @@ def rows_expire_on_time(history):
         pushed = sorted(min(step.pushed_at for step in steps) for steps in by_clock.values())
         saved = sorted((min(map(history.known_saved, by_clock[it])), it) for it in by_clock)
         weightless = {tally["clock"] for tally in history.tallies_in(state)} - by_clock.keys()
+        behind = sorted(map(history.known_saved, steps_that_may_be_clocks(history, held, by_clock)))
         own = defaultdict(set)  # A name's steps are saved in order.
         for step in held:
             own[step.lane].add(step.clock)
@@ -407,6 +427,7 @@ def rows_expire_on_time(history):
             later = (clock for _, clock in unsaved if clock not in own[step.lane])
             most = len(list(islice(later, marks.EXPIRE_AFTER + 1)))
             most += sum(clock > step.clock for clock in weightless)
+            most += len(behind) - bisect_left(behind, step.pushed_at - history.skew)
             allowed = [[1]] if least <= marks.EXPIRE_AFTER else []
             allowed += [None] if most > marks.EXPIRE_AFTER else []
             if kept.get(step.id) not in allowed:

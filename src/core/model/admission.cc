@@ -39,6 +39,12 @@ bool Admission::Admit(uint64_t key, uint32_t steps, uint32_t min_count, int64_t 
   return false;
 }
 
+void Admission::Forget(std::span<const uint64_t> keys) {
+  for (KeyCounts& counts : by_age_) {
+    for (const uint64_t key : keys) counts.Forget(key);
+  }
+}
+
 void Admission::Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const {
   int64_t age = GenerationAt(clock) - generation_;
   for (const KeyCounts& counts : by_age_) {

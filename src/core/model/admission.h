@@ -17,6 +17,8 @@ class Admission {
   // Counts these steps, and says whether the key has now had `min_count`.
   bool Admit(uint64_t key, uint32_t steps, uint32_t min_count, int64_t clock);
 
+  void Forget(std::span<const uint64_t> keys);
+
   void SketchLargeCounts() {
     for (KeyCounts& counts : by_age_) counts.SketchIfLarge();
   }

@@ -14,7 +14,9 @@ struct TableScale {
   double lr = 0;  // Before any damping for age.
   std::optional<double> momentum;
   double examples = 1;
-  double clocks = 1;  // That those steps are of.
+  double clocks = 1;             // That those steps are of.
+  uint32_t steps = 0;            // 0 in rounds up to release 0.8.0.
+  bool awaits_momentum = false;  // No earlier round had one.
 };
 
 // What the optimizers need to know of a round besides its delta. The same on every shard.
@@ -29,7 +31,7 @@ struct RoundScale {
   double clip = 1;  // The factor on every gradient that keeps the fleet's norm within its limit.
   // Mean clocks of this round's own updates that previews had shown its steps.
   double foresight = 0;
-  // A table's share is at most its `clocks`, and a row's one clock. Not in rounds of release 0.3.0.
+  // A table's share is at most its `clocks`, and a row's its own. Not in rounds of release 0.3.0.
   bool caps_shares = false;
   bool sketches_counts = false;    // As up to release 0.3.0, once very many keys await admission.
   std::set<TableId> skipped = {};  // Their part of the delta is left out, after an overflow.

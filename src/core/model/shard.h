@@ -64,6 +64,9 @@ class Shard {
   void Assign(const Section& section);
   // The same, but for the weights of these tables it adds to what they are. No optimizer runs.
   void Amend(const Payload& slice, const std::set<TableId>& added);
+  // Call before a slice is assigned, whose keys then await admission no longer.
+  void ForgetCounts(const Payload& slice);
+  void ForgetHeldCounts();
   // Puts such a slice by. Only images show it, until it is assigned with all the others.
   void Hold(const Payload& slice);
   void AssignHeld(const std::set<TableId>& added);

@@ -35,4 +35,13 @@ void StepCounter::Finish(Drafts& drafts) {
   tallies_.clear();
 }
 
+Repeats::Repeats(std::span<const Section> sum) {
+  for (const Section& section : sum) {
+    if (section.kind != SectionKind::kRepeats) continue;
+    beyond_first_.reserve(beyond_first_.size() + section.rows);
+    for (size_t i = 0; i < section.rows; ++i)
+      beyond_first_[section.keys[i]] = CountIn(section.values[i]);
+  }
+}
+
 }  // namespace paceline

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "core/model/key_numbering.h"
 #include "core/model/slice_format.h"
 
@@ -26,6 +27,21 @@ class StepCounter {
   SectionHeader header_;
   std::optional<KeyNumbering> numbering_;
   std::vector<Tally> tallies_;  // By number.
+};
+
+// Those counts, as one table's part of a sum holds them.
+class Repeats {
+ public:
+  explicit Repeats(std::span<const Section> sum);
+
+  uint32_t StepsOf(uint64_t key) const {
+    if (beyond_first_.empty()) return 1;
+    const auto found = beyond_first_.find(key);
+    return 1 + (found == beyond_first_.end() ? 0 : found->second);
+  }
+
+ private:
+  absl::flat_hash_map<uint64_t, uint8_t> beyond_first_;
 };
 
 }  // namespace paceline

@@ -100,6 +100,7 @@ class StoredTable : public TableReader {
                          const Parallel& parallel) = 0;
   virtual uint64_t Assign(const Section& section, int64_t clock) = 0;
 
+  virtual void ForgetCounts(std::span<const uint64_t> /*keys*/) {}
   // What rounds up to release 0.3.0 did once very many keys awaited admission.
   virtual void SketchLargeCounts() {}
   virtual void TakeChores(Chores& /*chores*/) {}

@@ -2,12 +2,20 @@
 
 #include <algorithm>
 
+#include "core/model/optimizer.h"
 #include "core/model/step_counter.h"
 #include "core/model/sums.h"
 #include "core/model/work_sharing.h"
 #include "paceline/errors.h"
 
 namespace paceline {
+namespace {
+
+bool CountsSteps(const pb::TableSpec& spec) {
+  return AdmitsByCount(spec) || (spec.dim() != 0 && StateOf(spec.optimizer()).by_share);
+}
+
+}  // namespace
 
 struct Summer::Sum {
   std::pair<TableId, uint32_t> place;
@@ -24,7 +32,7 @@ struct Summer::Sum {
 std::set<TableId> CountedTables(const Catalog& catalog) {
   std::set<TableId> counted;
   for (const auto& [id, spec] : catalog) {
-    if (AdmitsByCount(spec)) counted.insert(id);
+    if (CountsSteps(spec)) counted.insert(id);
   }
   return counted;
 }
@@ -34,7 +42,7 @@ std::set<TableId> CountedTables(std::span<const Payload> slices, const Catalog& 
   for (const Payload& slice : slices) {
     for (const Section& section : DecodeSlice(slice)) {
       const auto table = catalog.find(section.table);
-      if (table != catalog.end() && AdmitsByCount(table->second)) counted.insert(section.table);
+      if (table != catalog.end() && CountsSteps(table->second)) counted.insert(section.table);
     }
   }
   return counted;

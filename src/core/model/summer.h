@@ -14,7 +14,7 @@
 
 namespace paceline {
 
-// The tables that admit rows by count: all of them, or those in these slices.
+// The tables that must know how many steps pushed to a row: all of them, or those in these slices.
 std::set<TableId> CountedTables(const Catalog& catalog);
 std::set<TableId> CountedTables(std::span<const Payload> slices, const Catalog& catalog);
 

@@ -20,7 +20,6 @@ Cause: src/core/protocol/ledger/commands.cc, NoteTablesChangedBy counts a round 
   old version.
 """
 
-# Open: wrong answer.
 # Variants: --restart
 import subprocess
 import sys

@@ -15,7 +15,6 @@ Cause: src/core/protocol/ledger/ledger.cc, Ledger::CountTraining: a clock number
   TrainingClock.
 """
 
-# Open: hang.
 import re
 import subprocess
 import tempfile

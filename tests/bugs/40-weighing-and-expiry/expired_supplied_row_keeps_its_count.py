@@ -13,7 +13,6 @@ Cause: src/core/model/sparse_table.cc, SparseTable::Assign, adds a row and leave
   memory for ever.
 """
 
-# Open: wrong answer.
 import paceline
 
 from verdict import CONTROL, conclude, need

@@ -12,7 +12,6 @@ Cause: src/core/model/optimizers/sgd.cc, Prepare: `undamped` tests `round.clocks
   counts the clocks that had no momentum and left the buffer alone.
 """
 
-# Open: wrong answer.
 import torch
 
 import paceline

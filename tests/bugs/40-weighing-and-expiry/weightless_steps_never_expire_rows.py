@@ -12,7 +12,6 @@ Cause: src/core/protocol/ledger/ledger.cc, Ledger::CountTraining, counts a clock
   WeightOf(step) > 0.
 """
 
-# Open: broken promise.
 import paceline
 
 from verdict import CONTROL, conclude

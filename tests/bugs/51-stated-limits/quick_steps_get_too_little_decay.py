@@ -3,7 +3,6 @@ row gets one clock of weight decay for a round of several. The control waits for
 
 Promise: docs/tables.md (Optimizers): the length of rounds needs no retuning
 """
-# Open: wrong answer.
 
 import paceline
 

@@ -99,6 +99,7 @@ void History::SaveSteps(const pb::Manifest& manifest, State& state) {
   Rows sum;
   std::vector<PushedStep*> saved;
   std::set<int64_t> trained;
+  std::vector<MemberId> in_async;
   std::set<double> clip_norms;
   double examples = 0;
   double rate_by_examples = 0;
@@ -118,6 +119,7 @@ void History::SaveSteps(const pb::Manifest& manifest, State& state) {
     }
     const auto weight = static_cast<double>(pushed.examples);
     if (weight > 0) trained.insert(step.clock());
+    if (weight > 0 && step.bound() == kAsync) in_async.push_back(step.member());
     examples += weight;
     rate_by_examples += weight * std::prev(rates_.upper_bound(step.clock()))->second;
   }
@@ -133,6 +135,7 @@ void History::SaveSteps(const pb::Manifest& manifest, State& state) {
     MemberId& newest = crowded_out[table->second.name()];
     newest = std::max(newest, departure.member());
   }
+  state.model.CountTraining(trained, in_async, ledger_.state().settings().window());
   weights_.BeforeCommit(manifest, ledger_);
   const RoundEffect effect = ledger_.Apply(manifest, squares);
   weights_.AfterCommit(manifest, ledger_, effect);
@@ -140,7 +143,6 @@ void History::SaveSteps(const pb::Manifest& manifest, State& state) {
     if (pushed->examples > 0)
       pushed->fleet = effect.scale.value().clock_examples / static_cast<double>(pushed->examples);
   }
-  state.model.CountTraining(trained);
   if (examples > 0) {
     const double clip = state.model.Clip(squares.of_sums(), effect.scale.value().share, clip_norms);
     if (clip < 1) world_.Count("round clipped");

@@ -73,10 +73,17 @@ double ReferenceModel::Clip(double squares, double share, const std::set<double>
   return clip;
 }
 
-void ReferenceModel::CountTraining(const std::set<int64_t>& clocks) {
+void ReferenceModel::CountTraining(const std::set<int64_t>& clocks,
+                                   const std::vector<uint64_t>& in_async, int64_t window) {
+  for (const uint64_t member : in_async)
+    reached_[member] = std::max(reached_[member], trained_clocks_) + 1;
   for (const int64_t clock : clocks) {
-    if (trained_.insert(clock).second) ++trained_clocks_;
+    if (!trained_.insert(clock).second) continue;
+    ++trained_clocks_;
+    reached_.clear();
   }
+  for (const uint64_t member : in_async)
+    trained_clocks_ = std::max(trained_clocks_, reached_[member] - 2 * window);
 }
 
 bool ReferenceModel::Evict(const std::string& name, int64_t below) {

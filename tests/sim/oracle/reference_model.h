@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -26,8 +25,10 @@ class ReferenceModel {
   void Apply(const Rows& sum, double rate, double clip = 1, const Cells& rounding = {});
   // The clip for a round that is this share of a clock, and whose steps gave these `clip_norm`s.
   double Clip(double squares, double share, const std::set<double>& limits);
-  // Call before Apply with the clocks of the round's steps that are not empty. Only they age rows.
-  void CountTraining(const std::set<int64_t>& clocks);
+  // Call before Apply with the clocks of the round's steps that age rows, and the member of each
+  // such step in async.
+  void CountTraining(const std::set<int64_t>& clocks, const std::vector<uint64_t>& in_async,
+                     int64_t window);
   // Counts a refused step against every row of the table, and removes those last pushed to before
   // `below`. False if one of them is not old enough for that.
   bool Evict(const std::string& name, int64_t below);
@@ -65,6 +66,7 @@ class ReferenceModel {
   std::map<std::string, Table> tables_;
   std::set<int64_t> trained_;
   int64_t trained_clocks_ = 0;
+  std::map<uint64_t, int64_t> reached_;  // By member: where its steps since a new clock have led.
   size_t expired_rows_ = 0;
   std::vector<std::pair<double, double>> clipped_rounds_;  // Squares and share, the newest first.
   double running_norm_ = 0;

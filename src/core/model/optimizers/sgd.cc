@@ -45,7 +45,8 @@ RuleForShare Prepare(const TableRound& round) {
     return [=](double share) { return RuleOf<0>(Sgd{Gradient::Of(round, share), lr}); };
   }
   // PyTorch starts the buffer as the first gradient itself.
-  const float undamped = round.clocks <= 1 ? 1 : ToFloat(1 - options.dampening());
+  const float undamped =
+      round.clocks <= 1 || round.awaits_momentum ? 1 : ToFloat(1 - options.dampening());
   return [=, nesterov = options.nesterov(), forgetting = Forgetting(momentum)](double share) {
     return RuleOf<1>(
         MomentumSgd{.gradient = Gradient::Of(round, share),

@@ -195,7 +195,8 @@ void Ledger::NoteCommand(const pb::Command& command, std::string_view kind, std:
 }
 
 void Ledger::NoteTablesChangedBy(const RoundEffect& effect) {
-  const bool trained = effect.scale && effect.scale->share > 0;
+  const bool stepped = state_.rules() >= kRulesWithAllWrites && state_.stepped_at() == version();
+  const bool trained = stepped || (effect.scale && effect.scale->share > 0);
   const Version described_at = std::max(state_.reshaped_at(), state_.catalog_version());
   if (trained || described_at == version() || !effect.uploads.empty()) {
     NoteTablesChanged(*state_.mutable_pins(), version());

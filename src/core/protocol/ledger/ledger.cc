@@ -136,7 +136,8 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
     if (state_.rules() >= kRulesWithTurns) std::move(fleet).MoveInto(state_);
     for (const TableId id : skipped) effect.scale->tables.erase(id);
     effect.scale->skipped = std::move(skipped);
-    for (const pb::TableRecord& table : state_.tables()) {
+    for (pb::TableRecord& table : *state_.mutable_tables()) {
+      NoteMomentum(table, *effect.scale);
       if (table.loader() != 0 && state_.rules() >= kRulesWithRestingLoads)
         effect.scale->loading.insert(TableIdOf(table.spec().name()));
     }
@@ -159,6 +160,7 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
   AwaitOnlyInLockstep();
   OpenSeats(state_, InLockstep());
   AdvanceHorizon(manifest.start());
+  effect.forgets_counts = state_.rules() >= kRulesWithAssignedCounts;
   effect.sketches_counts =
       state_.rules() < kRulesWithExactCounts && (effect.altered || !effect.uploads.empty());
   if (UnderFirstRules()) return effect;
@@ -192,61 +194,6 @@ void Ledger::ApplySteps(const pb::Manifest& manifest) {
     if (step.of_own_batch()) worker.set_own_batch_version(version());
     if (step.has_pass()) UsePass(worker, step.pass());
   }
-}
-
-void Ledger::CountTraining(const pb::Manifest& manifest, bool skips_scaled) {
-  if (UnderFirstRules()) {
-    return state_.set_highest_trained_clock(state_.highest_clock());
-  }
-  std::set<Clock> trained;
-  for (const pb::Step& step : manifest.steps()) {
-    if (skips_scaled && step.has_loss_scale()) continue;
-    if (WeightOf(step, state_.shards()) > 0) trained.insert(step.clock());
-  }
-  if (state_.rules() < kRulesWithExactAges) return CountTrainingAsBefore(trained);
-  Ranges& untrained = *state_.mutable_untrained_clocks();
-  const auto note_untrained = [&](Clock begin, Clock end) {
-    untrained.Add()->set_begin(begin);
-    untrained.rbegin()->set_end(end);
-  };
-  for (uint64_t bits = state_.overtaken_clocks(); bits != 0; bits ^= std::bit_floor(bits)) {
-    const Clock clock =
-        state_.highest_trained_clock() - static_cast<Clock>(std::bit_width(bits) - 1);
-    note_untrained(clock, clock + 1);
-  }
-  state_.clear_overtaken_clocks();
-  for (const Clock clock : trained) {
-    const Clock next = state_.highest_trained_clock() + 1;
-    if (clock >= next) {
-      if (clock > next) note_untrained(next, clock);
-      state_.set_highest_trained_clock(clock);
-      state_.set_idle_clocks(state_.idle_clocks() + clock - next);
-    } else if (RemoveItem(untrained, clock)) {
-      state_.set_idle_clocks(state_.idle_clocks() - 1);
-    }
-  }
-  const auto may_yet_train = [&](const pb::Range& range) {
-    return static_cast<Clock>(range.end()) > state_.minimum();
-  };
-  untrained.erase(untrained.begin(), std::ranges::find_if(untrained, may_yet_train));
-}
-
-void Ledger::CountTrainingAsBefore(const std::set<Clock>& trained) {
-  constexpr Clock kRemembered = 64;
-  const auto bit = [](Clock below) { return below < kRemembered ? uint64_t{1} << below : 0; };
-  uint64_t overtaken = state_.overtaken_clocks();
-  for (const Clock clock : trained) {
-    const Clock ahead = clock - state_.highest_trained_clock();
-    if (ahead > 0) {
-      state_.set_highest_trained_clock(clock);
-      state_.set_idle_clocks(state_.idle_clocks() + ahead - 1);
-      overtaken = overtaken * bit(ahead) | (bit(ahead) - 2);
-    } else if (state_.rules() >= kRulesWithLateClocks && (overtaken & bit(-ahead)) != 0) {
-      state_.set_idle_clocks(state_.idle_clocks() - 1);
-      overtaken &= ~bit(-ahead);
-    }
-  }
-  if (state_.rules() >= kRulesWithLateClocks) state_.set_overtaken_clocks(overtaken);
 }
 
 void Ledger::Depart(const pb::Departure& departure) {
@@ -310,6 +257,7 @@ void Ledger::ApplyJoins(const pb::Manifest& manifest) {
     worker.clear_rolled_back();
     worker.clear_pass_sequence();
     worker.clear_refused();
+    worker.clear_uncounted_steps();
     if (state_.rules() >= kRulesWithAuthors) {
       worker.set_previous_session(is_new ? join.recalled().session() : worker.session());
     }

@@ -66,6 +66,7 @@ struct RoundEffect {
   std::optional<size_t> last_piece;           // What is held counts as part of this one's upload.
   std::vector<size_t> uploads;                // The commands whose uploads count.
   std::map<size_t, std::set<TableId>> added;  // By command: tables that it adds to.
+  bool forgets_counts = false;                // Of the keys that get rows from those uploads.
   bool discards_held = false;
   bool checkpoint = false;
   bool sketches_counts = false;  // As in RoundScale, after the rest.
@@ -141,8 +142,6 @@ class Ledger {
  private:
   bool UnderFirstRules() const { return state_.rules() == kFirstRules; }
   void ApplySteps(const pb::Manifest& manifest);
-  void CountTraining(const pb::Manifest& manifest, bool skips_scaled);
-  void CountTrainingAsBefore(const std::set<Clock>& trained);
   void ApplyJoins(const pb::Manifest& manifest);
   int AddWorker(pb::WorkerRecord worker);
   void Depart(const pb::Departure& departure);
@@ -174,6 +173,12 @@ class Ledger {
   void IndexOverwrite(const pb::Outcome& outcome);
   // Nobody can have begun this clock, nor begin it without seeing the present version.
   Clock Boundary() const { return state_.horizon() + 1; }
+
+  // In ageing.cc.
+  void CountTraining(const pb::Manifest& manifest, bool skips_scaled);
+  void CountNewClocks(const std::set<Clock>& trained);
+  void ForgetUncounted(uint32_t steps);
+  void CountTrainingAsBefore(const std::set<Clock>& trained);
 
   // In conditions.cc.
   bool AssignIf(const pb::Command& command, pb::Outcome& outcome, const RoundEffect& effect);

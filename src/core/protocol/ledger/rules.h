@@ -47,7 +47,8 @@ constexpr uint32_t kRulesWithFinishNumbers = 8;
 constexpr uint32_t kRulesWithHashedFiles = 8;
 // The ledger lists the term of its last change, however many follow it.
 constexpr uint32_t kRulesWithGapsInTerms = 9;
-// Conditions know of weightless steps, of a checkpoint's steps and of plain assignments.
+// Conditions and snapshots know of weightless steps. Conditions also know of
+// a checkpoint's steps and of plain assignments.
 constexpr uint32_t kRulesWithAllWrites = 9;
 // A stop that counts as an earlier one still reaches the workers that have connected since.
 constexpr uint32_t kRulesWithStoppedMembers = 9;
@@ -63,6 +64,14 @@ constexpr uint32_t kRulesWithPlainExtensions = 9;
 constexpr uint32_t kRulesWithMendedLogs = 9;
 // The ledger keeps the fleet that weighs each step, and both of its middle clocks.
 constexpr uint32_t kRulesWithTurns = 9;
+// Rows also age by weightless steps, and in async by the steps behind a front that stands still.
+constexpr uint32_t kRulesWithAgeingByAll = 9;
+// An assignment ends a key's count for admission.
+constexpr uint32_t kRulesWithAssignedCounts = 9;
+// SGD's buffer starts undampened in the first round that has a momentum.
+constexpr uint32_t kRulesWithLateMomentum = 9;
+// In a round of several clocks, a row gets as many as pushed to it.
+constexpr uint32_t kRulesWithClocksOfRows = 9;
 constexpr uint32_t kRules = 9;
 
 }  // namespace paceline

@@ -119,6 +119,8 @@ bool Ledger::Declare(const pb::TableSpec& spec) {
   pb::TableRecord table;
   *table.mutable_spec() = spec;
   AddRate(table, 0, spec.optimizer().lr());
+  table.set_awaits_momentum(spec.optimizer().dampening() > 0 &&
+                            state_.rules() >= kRulesWithLateMomentum);
   AddTable(std::move(table));
   return true;
 }

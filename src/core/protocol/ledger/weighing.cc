@@ -22,6 +22,7 @@ struct AlikeSteps {
   const pb::Step* first = nullptr;
   double weight = 0;
   double scaled_weight = 0;
+  uint32_t steps = 0;
 };
 using Likeness = std::tuple<Clock, std::optional<std::string_view>, std::vector<std::string>>;
 using StepsByLikeness = std::map<Likeness, AlikeSteps>;
@@ -58,9 +59,11 @@ std::map<TableId, TableScale> ScaleTables(const pb::LedgerState& state,
   for (const auto& entry : steps) {
     const AlikeSteps& alike = entry.second;
     const Clock clock = alike.first->clock();
-    ForEachPushedTable(state, *alike.first, [&](uint32_t number, auto&) {
+    ForEachPushedTable(state, *alike.first, [&](uint32_t number, const pb::TableRecord& table) {
       TableScale& scale = by_number.try_emplace(number, TableScale{.examples = 0}).first->second;
       scale.examples += alike.weight;
+      if (state.rules() >= kRulesWithClocksOfRows) scale.steps += alike.steps;
+      scale.awaits_momentum = table.awaits_momentum();
       Clock& last = last_clocks.try_emplace(number, clock).first->second;
       if (std::exchange(last, clock) != clock) ++scale.clocks;
     });
@@ -96,6 +99,12 @@ uint64_t WeightOf(const pb::Step& step, uint32_t shards) {
   return TouchesAny(step.untouched(), shards) ? 1 : 0;
 }
 
+void NoteMomentum(pb::TableRecord& table, const RoundScale& scale) {
+  if (!table.awaits_momentum()) return;
+  const auto asked = scale.tables.find(TableIdOf(table.spec().name()));
+  if (asked != scale.tables.end() && asked->second.momentum != 0.0) table.clear_awaits_momentum();
+}
+
 RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest, FleetDraft& fleet) {
   const pb::LedgerState& state = ledger.state();
   const double of_fleet = state.rules() >= kRulesWithTurns
@@ -112,6 +121,7 @@ RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest, FleetD
     total += weight;
     AlikeSteps& alike = steps.try_emplace(LikenessOf(step), AlikeSteps{&step}).first->second;
     alike.weight += weight;
+    ++alike.steps;
     alike.scaled_weight += weight * (step.has_lr_scale() ? step.lr_scale() : 1);
     if (step.has_read_progress()) {
       const auto age_of = [&](double read) {

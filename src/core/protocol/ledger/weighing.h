@@ -26,6 +26,9 @@ void ForEachPushedTable(const pb::LedgerState& state, const pb::Step& step, cons
   for (uint32_t number = 0; number < count; ++number) visit_known(number);
 }
 
+// Call for each table once a round is weighed.
+void NoteMomentum(pb::TableRecord& table, const RoundScale& scale);
+
 // `ledger` has applied at most the manifest's steps. They are added to `fleet`.
 RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest, FleetDraft& fleet);
 

@@ -30,6 +30,8 @@ void WriteUploads(const Round& round, const RoundEffect& effect, Shard& shard) {
     const Payload upload = round.Upload(command);
     const auto added = effect.added.find(command);
     const bool adds = added != effect.added.end();
+    if (effect.forgets_counts) shard.ForgetCounts(upload);
+    if (effect.forgets_counts && effect.last_piece == command) shard.ForgetHeldCounts();
     if (effect.last_piece == command) shard.AssignHeld(adds ? added->second : std::set<TableId>());
     adds ? shard.Amend(upload, added->second) : shard.Assign(upload);
   }
