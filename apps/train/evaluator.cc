@@ -15,15 +15,17 @@ Evaluator::Evaluator(const ClickLog& log, const TrainOptions& options)
     : log_(log),
       timeout_(options.timeout),
       observer_(observe(options.job)),
-      rows_(observer_.table(options.RowTable(), timeout_)),
-      tower_(observer_.table(options.TowerTable(), timeout_)) {
+      rows_(options.RowTable()),
+      tower_(options.TowerTable()) {
   const auto [begin, end] = log.held_out();
   log.Load({begin, std::min(end, begin + kExamplesPerRead)}, sample_);
 }
 
 void Evaluator::Score(const Batch& batch, Scorer& scorer) {
-  const Read read = observer_.read({{rows_, batch.keys()}, {tower_}}, timeout_);
-  ScoreBatch(batch, {.rows = read[rows_], .tower = read[tower_]}, scorer);
+  const Table rows = observer_.table(rows_, timeout_);
+  const Table tower = observer_.table(tower_, timeout_);
+  const Read read = observer_.read({{rows, batch.keys()}, {tower}}, timeout_);
+  ScoreBatch(batch, {.rows = read[rows], .tower = read[tower]}, scorer);
 }
 
 Scores Evaluator::ScoreSample() {
@@ -48,9 +50,10 @@ Scores Evaluator::ScoreAll() {
 bool Evaluator::LacksTrainedRows(const Initializer& init) {
   Batch batch;
   log_.Load({0, std::min(log_.training_size(), kExamplesPerRead)}, batch);
-  const Read read = observer_.read({{rows_, batch.keys()}}, timeout_);
+  const Table rows = observer_.table(rows_, timeout_);
+  const Read read = observer_.read({{rows, batch.keys()}}, timeout_);
   return !batch.keys().empty() &&
-         std::ranges::equal(read[rows_], initial_rows(rows_.name, rows_.dim, init, batch.keys()));
+         std::ranges::equal(read[rows], initial_rows(rows.name, rows.dim, init, batch.keys()));
 }
 
 }  // namespace paceline

@@ -24,8 +24,8 @@ class Evaluator {
   const ClickLog& log_;
   Timeout timeout_;
   Observer observer_;
-  Table rows_;
-  Table tower_;
+  std::string rows_;  // Names, since a rollback may have the tables made again.
+  std::string tower_;
   Batch sample_;
 };
 

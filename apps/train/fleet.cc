@@ -100,7 +100,8 @@ FleetTotals Fleet::totals() const {
           .dropped_steps = counters.dropped_steps,
           .miscounted_steps = counters.miscounted_steps,
           .reads = counters.reads,
-          .read_age = counters.read_age};
+          .read_age = counters.read_age,
+          .stopped = counters.stopped};
 }
 
 }  // namespace paceline

@@ -18,6 +18,7 @@ struct FleetTotals {
   uint64_t miscounted_steps = 0;
   uint64_t reads = 0;
   int64_t read_age = 0;
+  bool stopped = false;
 };
 
 double MeanReadAge(const FleetTotals& from, const FleetTotals& to);

@@ -35,10 +35,23 @@ Trainer::Trainer(const ClickLog& log, const TrainOptions& options, uint32_t inde
       counters_(counters),
       worker_(connect(options.job, fmt::format("{}-{}", options.worker_prefix, index),
                       options.timeout)) {
-  DeclareTables();
-  life_ = ReadLife(options);
+  JoinModel();
   fingerprint_ = FingerprintOf(DigestOf(log), life_, options);
   if (options.audit) audit_.emplace(index, worker_.sparse(options.AuditTable(), 1));
+}
+
+void Trainer::JoinModel() {
+  while (true) {
+    const uint64_t rollback = worker_.position().rolled_back_at;
+    try {
+      DeclareTables();
+      life_ = ReadLife(options_);
+      return;
+    } catch (const InvalidArgument&) {
+      worker_.tables(options_.timeout);  // Another connection may have heard of a rollback first.
+      if (worker_.position().rolled_back_at == rollback) throw;
+    }
+  }
 }
 
 void Trainer::DeclareTables() {
@@ -77,6 +90,7 @@ void Trainer::Train(Time start) {
         has_trained = true;
         TrainThroughRollback(*step);
       }
+      if (worker_.stopped()) counters_.stopped = true;
     }
     again = worker_.position().rolled_back_at != before && options_.epochs > 1;
   }

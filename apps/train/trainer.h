@@ -24,6 +24,7 @@ struct TrainCounters {
   std::atomic<uint64_t> miscounted_steps = 0;
   std::atomic<uint64_t> reads = 0;
   std::atomic<int64_t> read_age = 0;  // Clocks from each read's minimum to its own clock.
+  std::atomic<bool> stopped = false;  // By some worker's stop_job().
   // One more than the latest rollback's version, when a worker began to save how the data is read,
   // and when one had.
   std::atomic<uint64_t> reading_claimed_in = 0, reading_saved_in = 0;
@@ -36,7 +37,8 @@ class Trainer {
   Trainer(const ClickLog& log, const TrainOptions& options, uint32_t index,
           TrainCounters& counters);
 
-  // Returns once the fleet has saved every example of every epoch. Slow spells count from `start`.
+  // Returns once the fleet has saved every example of every epoch, or the job is stopped.
+  // Slow spells count from `start`.
   void Train(Time start);
   // Leaves the job, and then audits its steps if asked to.
   void Finish();
@@ -47,6 +49,7 @@ class Trainer {
     uint64_t examples;
   };
 
+  void JoinModel();
   void DeclareTables();
   Pass PassOf(uint32_t epoch) const;
   std::optional<Step> Join(const Pass& pass, const StepOptions& options);

@@ -1,6 +1,7 @@
 #include "apps/train/training.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <thread>
@@ -10,6 +11,18 @@
 #include "apps/train/progress_bar.h"
 
 namespace paceline {
+namespace {
+
+void AddPoint(Evaluator& evaluator, const Fleet& fleet, TrainReport& report) try {
+  const double log_loss = evaluator.ScoreSample().log_loss;
+  const FleetTotals after = fleet.totals();
+  report.curve.push_back({after.seconds, after.examples, log_loss});
+} catch (const InvalidArgument& error) {
+  // A rollback may undo the model, until the workers have made it again.
+  spdlog::warn("the curve lacks a point: {}", error.what());
+}
+
+}  // namespace
 
 uint64_t DefaultBatch(uint64_t training_size, uint32_t workers) {
   constexpr uint64_t kClocks = 1024;
@@ -25,9 +38,7 @@ TrainReport Train(const ClickLog& log, const TrainOptions& options, double curve
   for (double next_point = 0; fleet.Running(); std::this_thread::sleep_for(20ms)) {
     if (curve_seconds > 0 && fleet.totals().seconds >= next_point) {
       next_point = fleet.totals().seconds + curve_seconds;
-      const double log_loss = evaluator.ScoreSample().log_loss;
-      const FleetTotals after = fleet.totals();
-      report.curve.push_back({after.seconds, after.examples, log_loss});
+      AddPoint(evaluator, fleet, report);
     }
     const FleetTotals totals = fleet.totals();
     const auto examples = static_cast<double>(totals.examples);
@@ -35,6 +46,12 @@ TrainReport Train(const ClickLog& log, const TrainOptions& options, double curve
              fmt::format("{:.0f} examples/s", examples / totals.seconds));
   }
   report.totals = fleet.totals();
+  if (report.totals.stopped) {
+    throw Error(
+        fmt::format("a worker stopped the job after this run had trained {} examples. Run it again "
+                    "to train the rest",
+                    report.totals.examples));
+  }
   if (report.totals.examples == 0 &&
       evaluator.LacksTrainedRows(RowTableOptions(options.learning).init)) {
     RefuseDroppedModel(options);

@@ -287,6 +287,7 @@ _PARAMETERS = {
     "read_describe": (_P, _P),
     "read_previewed": (_P, _P),
     "read_rounded": (_P, _P),
+    "read_only": (_P, _P, _P),
     "read_all_values": (_P, _P, c_size_t, _P),
     "ticket_state": (_P, c_bool, _P),
     "ticket_settle": (_P, c_double),

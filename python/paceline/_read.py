@@ -23,10 +23,12 @@ def mode_and_bound(bound: int) -> tuple[Mode, int | None]:
 def _arrays(read: _native.Handle, request: Request) -> dict[str, NDArray[np.float32]]:
     addresses = (ctypes.c_void_p * len(request.parts))()
     _native.call("read_all_values", read.pointer, *request.arguments, addresses)
-    return {
-        table.name: floats_at(read, address, (*keys, table.dim) if table.dim else (table.size,))
-        for (table, keys), address in zip(request.parts, addresses, strict=True)
-    }
+    arrays = {}
+    for (table, keys), address in zip(request.parts, addresses, strict=True):
+        owner = _native.Handle("read_only", read.pointer, request.catalog.addresses[table.name])
+        shape = (*keys, table.dim) if table.dim else (table.size,)
+        arrays[table.name] = floats_at(owner, address, shape)
+    return arrays
 
 
 class Read(Mapping[Table | str, NDArray[np.float32]]):

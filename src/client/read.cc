@@ -70,6 +70,21 @@ std::span<float> Read::writable(const Table& table) const {
   return {const_cast<float*>(values.data()), values.size()};
 }
 
+Read Read::only(const Table& table) const {
+  (*this)[table];  // It refuses a table that was not read.
+  const TableId id = TableIdOf(table.name);
+  State part{.values = {*state_->values.find(id)},
+             .shared = {},
+             .clock = clock(),
+             .bound = state_->bound,
+             .freshness = state_->freshness,
+             .previewed = previewed(),
+             .rounded = rounded()};
+  if (const auto shared = state_->shared.find(id); shared != state_->shared.end())
+    part.shared.insert(*shared);
+  return Read(std::make_shared<const State>(std::move(part)));
+}
+
 int64_t Read::clock() const { return state_->clock; }
 Mode Read::mode() const { return ModeOf(state_->bound); }
 std::optional<int64_t> Read::bound() const { return PublicBound(state_->bound); }

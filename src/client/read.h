@@ -14,7 +14,7 @@ namespace paceline {
 
 struct Read::State {
   std::map<TableId, Bytes> values;
-  std::map<TableId, std::unique_ptr<SharedValues>> shared;  // Those that neighbours read too.
+  std::map<TableId, std::shared_ptr<SharedValues>> shared;  // Those that neighbours read too.
   Clock clock = 0;
   int64_t bound = 0;
   Freshness freshness;

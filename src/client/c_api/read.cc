@@ -99,6 +99,11 @@ paceline_result paceline_key_list_get(const paceline_key_list* list, const uint6
   return PACELINE_OK;
 }
 
+paceline_result paceline_read_only(const paceline_read* read, const paceline_table* table,
+                                   paceline_read** part) {
+  return Guard([&] { *part = new paceline_read(read->object.only(table->object)); });
+}
+
 paceline_result paceline_read_all_values(const paceline_read* read, const paceline_rows* queries,
                                          size_t count, float** values) {
   return Guard([&] {

@@ -13,7 +13,6 @@ Cause: python/paceline/_read.py, _arrays gives every table's array the whole rea
   owner.
 """
 
-# Open: broken promise.
 import resource
 
 import paceline

@@ -12,7 +12,6 @@ Cause: src/core/protocol/ledger/pins.cc, CanShareNewest, shares from kPinsBefore
   on purpose.
 """
 
-# Open: broken promise.
 import paceline
 
 from verdict import CONTROL, conclude

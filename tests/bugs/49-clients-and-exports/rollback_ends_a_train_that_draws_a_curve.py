@@ -11,7 +11,6 @@ Cause: apps/train/evaluator.cc reads with no retry, before the workers have decl
   a run without --curve failed so once, when the rollback met its start.
 """
 
-# Open: crash.
 import subprocess
 import time
 

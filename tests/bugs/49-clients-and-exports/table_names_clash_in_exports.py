@@ -15,7 +15,6 @@ Cause: src/runtime/exports/export_writer.cc, ExportWriter::Tensors gives dense t
   at a declaration.
 """
 
-# Open: broken promise.
 # Variants: --removed
 import sys
 import tempfile

@@ -27,6 +27,8 @@ Version ForgottenOverwritesVersion(const pb::LedgerState& state) {
 pb::PinRequest Narrow(pb::PinRequest request, const pb::LedgerState& state) {
   const auto& pins = state.pins().pins();
   if (!pins.empty() && pins.rbegin()->version() < state.reshaped_at()) request.clear_may_be_older();
+  if (state.rules() >= kRulesWithLateSharing && LimitedPins(state.pins()) < kMaxPins)
+    request.clear_may_be_older();
   return request;
 }
 

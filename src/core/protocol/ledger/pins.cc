@@ -25,13 +25,6 @@ void DropUnheld(pb::Pins& pins) {
   EraseIf(*pins.mutable_pins(), [](const pb::Pin& pin) { return pin.holds().empty(); });
 }
 
-// Those that count towards kMaxPins.
-int LimitedPins(const pb::Pins& pins) {
-  return static_cast<int>(std::ranges::count_if(pins.pins(), [](const pb::Pin& pin) {
-    return !std::ranges::all_of(pin.holds(), &pb::Pin::Hold::of_worker);
-  }));
-}
-
 int PinsOfFollowers(const pb::Pins& pins) {
   return static_cast<int>(std::ranges::count_if(pins.pins(), [](const pb::Pin& pin) {
     return std::ranges::all_of(pin.holds(), &pb::Pin::Hold::follower);
@@ -101,6 +94,12 @@ Version Take(pb::Pins& pins, const pb::PinRequest& request, PinAsker asker, pb::
 }
 
 }  // namespace
+
+int LimitedPins(const pb::Pins& pins) {
+  return static_cast<int>(std::ranges::count_if(pins.pins(), [](const pb::Pin& pin) {
+    return !std::ranges::all_of(pin.holds(), &pb::Pin::Hold::of_worker);
+  }));
+}
 
 pb::Pin MomentOf(const pb::LedgerState& state) {
   pb::Pin pin;

@@ -37,4 +37,7 @@ void NoteTablesChanged(pb::Pins& pins, Version version);
 // Ends every round.
 void ExpirePins(pb::Pins& pins, int64_t unix_millis);
 
+// Those that count towards kMaxPins.
+int LimitedPins(const pb::Pins& pins);
+
 }  // namespace paceline

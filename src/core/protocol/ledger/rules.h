@@ -72,6 +72,10 @@ constexpr uint32_t kRulesWithAssignedCounts = 9;
 constexpr uint32_t kRulesWithLateMomentum = 9;
 // In a round of several clocks, a row gets as many as pushed to it.
 constexpr uint32_t kRulesWithClocksOfRows = 9;
+// A snapshot that may be older shares a version only once all are in use.
+constexpr uint32_t kRulesWithLateSharing = 9;
+// No new table takes a name that an export needs for another.
+constexpr uint32_t kRulesWithExportableNames = 9;
 constexpr uint32_t kRules = 9;
 
 }  // namespace paceline

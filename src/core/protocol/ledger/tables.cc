@@ -11,6 +11,7 @@
 #include "core/model/optimizer.h"
 #include "core/model/row_layout.h"
 #include "core/model/size_limits.h"
+#include "core/model/tensor_names.h"
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/ledger/pins.h"
 #include "core/protocol/ledger/settings.h"
@@ -80,6 +81,9 @@ std::string Ledger::DeclarationError(const pb::TableSpec& spec) const {
   const std::optional<uint32_t> number = TableNumber(TableIdOf(spec.name()));
   if (!number) {
     if (spec.name() == kArchiveTableName) return "that name is reserved";
+    std::string clash =
+        state_.rules() >= kRulesWithExportableNames ? NameClash(spec, catalog_) : "";
+    if (!clash.empty()) return clash;
     return catalog_.size() < kMaxTables ? ""
                                         : fmt::format("a job has {} tables at most", kMaxTables);
   }
