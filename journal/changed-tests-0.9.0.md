@@ -8,7 +8,7 @@ unless a run is named.
 | test | change | outcome |
 |---|---|---|
 | `test_a_repeatable_edit_in_a_loop_is_written_and_loses_no_step` | A last clamp after the loop hid whether those in the loop reach the job | The exact case is back, and passes |
-| `Previewing.CountsAsOlderByTheStepsThatMissedItsWave` and `DoesNotStandForThePartOfAWaveThatHasCommitted` | Batches were made even, after failures under 8 of 12 seeds | **Still weaker.** With uneven batches the first passes at the default seed, and the second fails: a preview's progress goes back by 0.66 clocks, against a limit of 0.3. Whether the product or that measure is wrong is not settled. That case is back as `NorWithUnevenBatches`, which is expected to fail |
+| `Previewing.CountsAsOlderByTheStepsThatMissedItsWave` and `DoesNotStandForThePartOfAWaveThatHasCommitted` | Batches were made even, after failures under 8 of 12 seeds | With uneven batches the first passed at the default seed. The second failed, since [the weighing](one-weight-for-each-example.md) was wrong. That case is back as `NorWithUnevenBatches`, and passes |
 | `ExpiringCapacity.*` | Each step first waits until the one before is applied | **Still weaker.** It avoids refusals near the limit that rest on an estimate. One run without the wait passed, but a busy machine would decide |
 | The random programs, and `test_state_own_loops.py` | The fix that passed over finished loops of own batches lost data, and was undone with its tests | **As loose as in 0.8.0.** Own batches with edits in lockstep meet no rollback, and no kill between loops. `k15_kill_in_validation_trains_the_epoch_twice` is open again |
 
