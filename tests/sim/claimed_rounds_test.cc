@@ -65,7 +65,7 @@ class ClaimedRounds : public testing::Test, public Host {
 
 TEST_F(ClaimedRounds, OneThatNobodyClaimsIsPassedOver) {
   for (const char* name : {"a", "b"}) AddLogged(name, 11, /*is_claimed=*/false);
-  EXPECT_EQ(Verdict(), "15");
+  EXPECT_THAT(Verdict(), testing::HasSubstr("that holds version 15"));  // The record's.
 }
 
 TEST_F(ClaimedRounds, TheJobWaitsUntilEveryShardHoldsOne) {
