@@ -24,7 +24,7 @@ that the operator has set, asks for the table's present one. For any other, the 
 | Compare the table's rate with the declared one | It misses `paceline lr` back to the declared rate. So a change is known by its boundary, which `Worker::rate_changes` gives |
 | Keep showing the operator's rate in `param_groups` | A rate that the script computes, or loads from its own file, then undoes it |
 
-A rollback takes the record back with the ledger's rates. A running worker writes it again, and still yields to a change that came after the rollback. A script that was down names its rate anew, which is [open](bugs/rollback_forgets_a_stopped_scripts_rate.md).
+A rollback takes the record back with the ledger's rates. A running worker writes it again, and still yields to a change that came after the rollback. So does [a script that was down](bugs/rollback_forgets_a_stopped_scripts_rate.md), if the job has had no step since.
 
 ## Stored jobs
 

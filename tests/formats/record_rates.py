@@ -2,8 +2,8 @@
 
     python tests/formats/record_rates.py tests/formats/rates-0.7.0.tar.xz
 
-The archive has a checkpoint for each story of rates_story.py, and under 0.7.0 for each script
-tests/bugs/41-rates/upgrade_*.py.
+The archive has a checkpoint for each story of rates_story.py, and for each script
+tests/bugs/41-rates/upgrade_*.py that begins under that release.
 """
 
 import os
@@ -26,6 +26,7 @@ def record_scripts(folder):
     commands = [
         [sys.executable, script, *variant.split()]
         for script in BUGS.glob("41-rates/upgrade_*.py")
+        if ('release="0.8.0"' in script.read_text()) == (paceline.__version__ == "0.8.0")
         for variant in ["", *" ".join(re.findall("# Variants: (.*)", script.read_text())).split()]
     ]
     with ThreadPoolExecutor(3) as pool:
@@ -42,8 +43,7 @@ def record_stories(folder):
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
         record_stories(Path(scratch))
-        if paceline.__version__ == "0.7.0":
-            record_scripts(scratch)
+        record_scripts(scratch)
         anonymous = "--sort=name", "--numeric-owner", "--owner=0", "--group=0"
         packing = "-I", "xz -9", "-cf", sys.argv[1], "-C", scratch, "."
         subprocess.run(["tar", *anonymous, *packing], check=True)

@@ -10,7 +10,6 @@ Cause: python/paceline/torch/loop/operator_rates.py keeps a script's rate in the
   which a rollback takes back, so the rate is new to the job once more.
 """
 
-# Open: wrong answer.
 import torch
 
 import paceline

@@ -13,7 +13,6 @@ Cause: python/paceline/torch/loop/groups.py:Groups.rule_of declares a weight tha
   with the first group's formula, and a table's formula cannot change.
 """
 
-# Open: broken promise.
 import torch
 from torch import nn
 

@@ -1,6 +1,6 @@
-"""Runs a script under release 0.7.0 and then under this one, in a folder with a job.
+"""Runs a script under an earlier release and then under this one, in a folder with a job.
 
-What 0.7.0 leaves is recorded in tests/formats/rates-0.7.0.tar.xz, by record_rates.py there. The
+What it leaves is recorded in tests/formats/rates-RELEASE.tar.xz, by record_rates.py there. The
 control has this release on both sides of the upgrade.
 """
 
@@ -16,7 +16,7 @@ import paceline
 
 import verdict
 
-ARCHIVE = Path(__file__).parents[2] / "formats" / "rates-0.7.0.tar.xz"
+FORMATS = Path(__file__).parents[2] / "formats"
 VARIANT = next((it for it in sys.argv[1:] if it != "--control"), "")
 STORY = Path(sys.argv[0]).stem + VARIANT
 
@@ -65,7 +65,7 @@ def is_wrong(job, rates):
     return abs(weight + sum(rates)) > 1e-3
 
 
-def conclude(before, after):
+def conclude(before, after, release="0.7.0"):
     """Each is given the job. `after` returns true if the promise is broken."""
 
     def main():
@@ -79,7 +79,7 @@ def conclude(before, after):
             if verdict.CONTROL:
                 before(job)
             else:
-                with tarfile.open(ARCHIVE) as tar:
+                with tarfile.open(FORMATS / f"rates-{release}.tar.xz") as tar:
                     tar.extractall(filter="data")
                 os.chdir(STORY)
                 paceline.restore(Path("saved").absolute(), job)

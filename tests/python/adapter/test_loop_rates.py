@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 import torch
+from loop_support import command
 from torch import nn
 from torch.optim import lr_scheduler
 
@@ -149,3 +150,78 @@ def test_the_operators_rate_is_refused_for_a_group_that_was_made_with_0(job, wor
     with pytest.raises(paceline.InvalidArgument, match="made with lr=0"):
         list(moves(job, model, optimizer, range(1)))
     assert weight_in(job) == before
+
+
+@pytest.mark.parametrize("option", [{"weight_decay": 0.0}, {"eps": 0.1}, {"betas": (0.9, 0.5)}])
+def test_a_thawed_group_with_its_own_options_is_told_how_to_go_on(job, option):
+    def made():
+        model = nn.ParameterDict({"head": torch.ones(1), "body": torch.ones(1)})
+        return model, torch.optim.AdamW([model["head"]], lr=0.1, weight_decay=0.5)
+
+    def train_body(model, optimizer, batches):
+        for _ in batches:
+            optimizer.zero_grad()
+            model["body"].square().sum().backward()
+            optimizer.step()
+        return model["body"].item()
+
+    with paceline.connect(job, "w") as worker:
+        model, adamw = made()
+        optimizer = pt.Optimizer(adamw, model, worker)
+        for _ in optimizer.steps(range(2)):
+            model["head"].sum().backward()
+            optimizer.step()
+        head = model["head"].item()
+        with pytest.raises(paceline.InvalidArgument, match=r"table drop` on \['body'\]"):
+            optimizer.add_param_group({"params": [model["body"]], **option})
+    command(job, "table", "drop", "body")
+    (model, adamw), (plain, theirs) = made(), made()
+    adamw.add_param_group({"params": [model["body"]], **option})
+    theirs.add_param_group({"params": [plain["body"]], **option})
+    with paceline.connect(job, "w") as worker:
+        optimizer = pt.Optimizer(adamw, model, worker, strict=False)
+        body = train_body(model, optimizer, optimizer.steps(range(3)))
+        assert model["head"].item() == head
+    assert body == pytest.approx(train_body(plain, theirs, range(3)), abs=1e-5)
+
+
+def test_a_schedule_that_was_saved_for_another_fleet_must_be_named_to_go_on(job):
+    def launch(epochs, workers, **options):
+        model, seen = nn.Linear(1, 1, bias=False), []
+        with paceline.connect(job, "w") as worker:
+            sgd = torch.optim.SGD(model.parameters(), lr=1)
+            optimizer = pt.Optimizer(sgd, model, worker, workers=workers, **options)
+            decay = lr_scheduler.ExponentialLR(optimizer, 0.5)
+            for epoch in optimizer.epochs("run", epochs):
+                batches = paceline.Pass(f"epoch {epoch}", 2, 1)
+                seen += [it for _, it in moves(job, model, optimizer, batches, scheduler=decay)]
+        return pytest.approx(seen, abs=1e-5)
+
+    assert launch(1, workers=2) == [1, 1]
+    with pytest.raises(paceline.InvalidArgument, match="1 steps with workers=2"):
+        launch(3, workers=1)
+    assert launch(2, workers=2) == [0.5, 0.5]
+    assert launch(3, workers=1, schedule="resized") == [0.25, 0.125]
+
+
+@pytest.mark.parametrize(
+    ("events", "rate"),
+    [
+        ("save back lr", 0.125),
+        ("save back lr train", 0.5),
+        ("lr save train back", 0.5),
+        ("lr train save back", 0.5),
+    ],
+)
+def test_a_change_between_a_rollback_and_a_relaunch_counts(job, tmp_path, events, rate):
+    actions = {
+        "save": lambda: paceline.checkpoint(tmp_path / "saved", job),
+        "back": lambda: paceline.restore(tmp_path / "saved", job, replace=True),
+        "lr": lambda: paceline.set_lr(0.125, job),
+        "train": lambda: rates_story.launch(job, 1.0, name="more"),
+    }
+    rates_story.launch(job, 1.0, name="day 1")
+    for event in events.split():
+        actions[event]()
+    seen = [*rates_story.launch(job, 0.5, crashes_in=2), *rates_story.launch(job, 0.5)]
+    assert seen == pytest.approx([rate] * 8, abs=1e-5)

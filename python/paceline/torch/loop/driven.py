@@ -13,6 +13,7 @@ from paceline.torch.loop.schedulers import count_of, load_state, state_of, steps
 Options = dict[str, Any]
 _TRAILS = "paceline_positions"
 _MAY_OVERRUN = "paceline_may_overrun"
+_WORKERS = "paceline_workers"
 _RECENT_STEPS = 16  # A drop takes at most the job's `window`, which is 4 by default.
 
 
@@ -97,6 +98,18 @@ class Driven:
             load_state(self.scheduler, came.state)
             set_rates(self._groups, came.rates)
             self.trails = trails
+
+    def count_for(self, workers: int, may_differ: bool) -> None:
+        """A state that was saved by another fleet has steps of another size."""
+        if (before := getattr(self.scheduler, _WORKERS, workers)) != workers and not may_differ:
+            raise InvalidArgument(
+                f"the saved {type(self.scheduler).__name__} has made {steps_of(self.scheduler)} "
+                f"steps with workers={before}, and this launch has {workers}, so a schedule that "
+                f"is sized for it would be at the wrong place. Launch {before} again. Or, to go "
+                "on from that step, size the schedule for that and name it, as in "
+                "Optimizer(..., schedule='resized')"
+            )
+        setattr(self.scheduler, _WORKERS, workers)
 
     def hold(self, course: str | None, on_call: Callable[[], None]) -> None:
         """From here on, only go_to() moves it, and the script's step() leads to `on_call`."""

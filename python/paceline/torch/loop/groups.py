@@ -4,6 +4,7 @@ A table trains at its group's `lr`, times its own rate over the group's named ra
 the named one, unless `paceline lr` has replaced that or the table has an optimizer of its own.
 """
 
+import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -15,11 +16,12 @@ from torch.optim import SparseAdam
 import paceline
 from paceline._errors import InvalidArgument
 from paceline._options import Optimizer
+from paceline.torch.loop.old_rates import is_above_own, name_loaded_rate
 from paceline.torch.loop.operator_rates import (
+    NAMED,
     NO_CHANGE,
     Change,
     OperatorRates,
-    Records,
     note_named_before,
 )
 from paceline.torch.loop.schedulers import unscheduled_rate
@@ -34,10 +36,9 @@ from paceline.torch.loop.translate import (
 )
 from paceline.torch.loop.zeros import Zeros
 from paceline.torch.model.layout import Layout
+from paceline.torch.state.course import Course
 from paceline.torch.tables.intercept import plain
 
-# The rate that a group was made with. It is in the group, so it is saved wherever `lr` is.
-NAMED = "paceline_named_lr"
 # Up to release 0.8.0, `paceline lr` changed a group's `lr`. This was saved as its tables' rate.
 _OLD_BASE = "paceline_base_rate"
 Options = list[dict[str, Any]]
@@ -155,6 +156,31 @@ class Groups:
             return rule
         return tuned(rule, rate_of(stored.optimizer), momentum_of(stored.optimizer))
 
+    def declare(self, **options: Any) -> None:
+        try:
+            self._layout.declare(self._worker, self.rule_of, **options)
+        except InvalidArgument as error:
+            if "cannot be declared as" in str(error):
+                self._require_same_formulas(self._worker.tables())
+            raise
+
+    def _require_same_formulas(self, stored: Mapping[str, paceline.TableInfo]) -> None:
+        """A table got one when the job started, even if its weight was in no group."""
+        own = {name for name, it in self._layout.conversions.items() if it.optimizer is not None}
+        rules = {
+            name: self.rule_of(name, self._weights[name], stored[name])
+            for name in sorted(self.trained() & stored.keys() - own)
+        }
+        if other := [name for name, rule in rules.items() if rule != stored[name].optimizer]:
+            raise InvalidArgument(
+                f"the job trains {other[0]} with {stored[other[0]].optimizer}, so its group cannot "
+                f"have {rules[other[0]]}. Only lr and a momentum above 0 may change, and a weight "
+                "that is in no group at the first launch gets the first group's options. Make all "
+                "groups above Optimizer(...), and thaw layers with requires_grad_(). To go on in "
+                f"this job, run `paceline table drop` on {other}, and pass strict=False: they "
+                "then lose what they have learnt, and start again from the model's values"
+            )
+
     def check(self) -> None:
         """Refuses what the servers would not train as PyTorch does."""
         if not self._group_of.keys() <= self._known:
@@ -224,7 +250,7 @@ class Groups:
                 "back to before them. Start again with a fresh model and optimizer"
             )
 
-    def name_rates(self, records: Records) -> None:
+    def name_rates(self, records: Course) -> None:
         """Tells the job of named rates that are new to it, or that a rollback has taken away."""
         now = self._worker.rolled_back_at, [group.options[NAMED] for group in self._groups]
         if now == self._named:
@@ -240,8 +266,12 @@ class Groups:
                 is_later = rate == table.named_rate and latest.boundary > self._pushed_at
                 own.setdefault(rate, {})[name] = table.named_after if is_later else latest
         found: dict[str, Change] = {}
+        untried = records.first_clock_after_rollback() if own else math.inf
         for rate, tables in own.items():
-            found |= operator.name(records, rate, tables)
+            tried = {
+                name: it if it.boundary < untried else NO_CHANGE for name, it in tables.items()
+            }
+            found |= operator.name(records, rate, tried)
         for name, table in self._tables.items():
             table.named_rate, table.named_after = table.rate_to_name(), found.get(name, NO_CHANGE)
         self._named = now
@@ -253,20 +283,21 @@ class Groups:
             base, name = options.pop(_OLD_BASE, None), self._table_of(group)
             if not base or name is None or base == (rate := self._tables[name].rate_to_name()):
                 continue
-            if self._has_had(name, rate, operator):
+            first = float(options.get("initial_lr") or options["lr"])
+            if self._has_had(name, rate, operator) or first == base:
                 options[NAMED] = base
-            elif (change := operator.at(name)) != NO_CHANGE and change.lr != base:
+                continue
+            if is_above_own(group, first):
+                rate = options[NAMED] = first
+            if (change := operator.at(name)) != NO_CHANGE and change.lr != base:
                 self._named, self._named_early = None, self._named_early | {rate}
         return saved
 
-    def upgrade_loaded(self, group: dict[str, Any], loaded: dict[str, Any]) -> None:
+    def upgrade_loaded(self, group: dict[str, Any], loaded: dict[str, Any], clock: int) -> None:
         """For a state_dict() of those releases, whose `lr` had the operator's change in it."""
-        operator, name = OperatorRates(self._worker), self._table_of(group)
-        if NAMED in loaded or name is None:
-            return
-        rate = float(loaded.get("initial_lr", operator.at(name).lr))
-        if rate and operator.has_set(name, rate):
-            group[NAMED] = rate
+        if NAMED not in loaded and (name := self._table_of(group)) is not None:
+            declared = self._tables[name].declared_rate
+            name_loaded_rate(group, loaded, clock, OperatorRates(self._worker), name, declared)
 
     def tunings(
         self, tables: Iterable[str], clock: int

@@ -15,6 +15,9 @@ from typing import Any, NamedTuple, Protocol
 import paceline
 from paceline import _native
 
+# The rate that a group was made with. It is in the group, so it is saved wherever `lr` is.
+NAMED = "paceline_named_lr"
+
 
 class Records(Protocol):
     def get(self, name: str) -> Any: ...
@@ -63,6 +66,11 @@ class OperatorRates:
 
     def has_set(self, table: str, rate: float) -> bool:
         return table in self._tables and rate in self._tables[table].rates
+
+    def earlier(self, table: str) -> set[float]:
+        """The rates of changes whose boundaries the job has forgotten."""
+        changes, rates = self._tables.get(table, _History([], set()))
+        return rates - {it.lr for it in changes}
 
     def name(self, records: Records, rate: float, latest: dict[str, Change]) -> dict[str, Change]:
         """Gives each table's latest change when that rate was first named, or else `latest`."""

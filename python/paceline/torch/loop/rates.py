@@ -11,7 +11,8 @@ import paceline
 from paceline import _convert
 from paceline._errors import InvalidArgument
 from paceline.torch.loop.driven import Driven, rates_of, set_rates
-from paceline.torch.loop.groups import NAMED, Groups
+from paceline.torch.loop.groups import Groups
+from paceline.torch.loop.operator_rates import NAMED
 from paceline.torch.loop.overriding import original_class
 from paceline.torch.loop.schedulers import (
     count_of,

@@ -105,10 +105,10 @@ class RemoteState:
 
         def after_load(_: object) -> None:
             """Loading makes new groups, but the wrapper and the wrapped must share theirs."""
-            is_of_a_job = optimizer.param_groups[0].pop(_CLOCK, None) is not None
+            clock = optimizer.param_groups[0].pop(_CLOCK, None)
             for group, loaded in zip(kept, optimizer.param_groups, strict=True):
-                if is_of_a_job:
-                    self._groups.upgrade_loaded(group, loaded)
+                if clock is not None:
+                    self._groups.upgrade_loaded(group, loaded, clock)
                 group.update(loaded)
             optimizer.param_groups, optimizer.state = list(kept), self._empty
 

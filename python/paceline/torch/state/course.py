@@ -1,5 +1,6 @@
 """A script's course through its start, loops, edits and epochs. It is all that the loop calls."""
 
+import math
 import weakref
 from collections.abc import Callable, Iterator, MutableMapping
 from contextlib import AbstractContextManager, suppress
@@ -253,6 +254,15 @@ class Course:
         """A worker that was left behind gets the job's state, before its script judges by it."""
         if self._epochs is not None and not self._progress.is_open and self._epochs.is_behind():
             self._epochs.load()
+
+    def first_clock_after_rollback(self) -> float:
+        """Infinite if there was none, or if the job has had a step since."""
+        records, rollback = self._records, self._worker.rolled_back_at
+        if not rollback:
+            return math.inf
+        self._rollbacks.follow()
+        clock = records.observer.read({}, timeout=records.timeout).clock
+        return clock if records.stepped_at() <= rollback else math.inf
 
     def within(self, timeout: float | None) -> AbstractContextManager[None]:
         return self._records.within(timeout)
