@@ -96,6 +96,55 @@ TEST(UpdateRules, ATableThatFewWorkersPushMovesAsInLockstep) {
   }
 }
 
+// The loss is w^2 / 2, and a tenth of each clock's gradients come from the clock before.
+TEST(UpdateRules, MomentumSettlesThoughSomeGradientsAreLate) {
+  for (const pb::TableSpec& shape : {DenseSpec("t", 1), SparseSpec("t", 1)}) {
+    for (const auto& [lr, momentum] : {std::pair(1.9, 0.9), {0.3, 0.99}}) {
+      auto spec = With(shape, MakeOptimizer("SGD", {{"lr", lr}, {"momentum", momentum}}));
+      spec.mutable_optimizer()->set_age_aware(true);
+      const Keys keys = KeysBelow(spec.dim());
+      const auto last_swing = [&](bool leads) {
+        ShardedModel model(1, {spec});
+        float late = 1;
+        float swing = 0;
+        for (int clock = 1; clock <= 2000; ++clock) {
+          const float w = std::clamp(model.Read(spec, keys).front() + 1, -1e3F, 1e3F);
+          if (clock > 1900) swing = std::max(swing, std::abs(w));
+          model.Push({{&spec, keys, Floats{0.9F * w + 0.1F * std::exchange(late, w)}}});
+          model.Commit({.share = 1, .age = 0.1, .progress = 1.0 * clock, .leads_buffers = leads});
+        }
+        return swing;
+      };
+      EXPECT_LT(last_swing(true), 1e-3);
+      EXPECT_GT(last_swing(false), 100);  // As stored rounds must replay.
+    }
+  }
+}
+
+TEST(UpdateRules, ALeadChangesNeitherAGradientsFirstMoveNorItsWholeWay) {
+  for (const pb::Optimizer& optimizer : Variants()) {
+    if (optimizer.momentum() == 0) continue;
+    auto spec = With(DenseSpec("t", 1), optimizer);
+    spec.mutable_optimizer()->set_age_aware(true);
+    spec.mutable_optimizer()->clear_weight_decay();
+    const auto way = [&](bool leads) {
+      ShardedModel model(1, {spec});
+      Floats weights;
+      for (int clock = -2000; clock < 300; ++clock) {
+        model.Push({{&spec, {}, Floats{clock == 0 ? -1.0F : 0.0F}}});
+        model.Commit({.share = 1, .age = 1, .progress = clock + 2001.0, .leads_buffers = leads});
+        if (clock >= 0) weights.push_back(model.Read(spec).front());
+      }
+      return weights;
+    };
+    const Floats led = way(true);
+    const Floats plain = way(false);
+    EXPECT_NEAR(led[0] / plain[0], 1, 1e-5) << Describe(optimizer);
+    EXPECT_LT(led[2] / plain[2], 0.9) << Describe(optimizer);
+    EXPECT_NEAR(led.back() / plain.back(), 1, 1e-3) << Describe(optimizer);
+  }
+}
+
 TEST(UpdateRules, CountOnlyTheRoundsThatPushToTheTableOnAnyShard) {
   const auto adam = With(SparseSpec("t", 1), MakeOptimizer("SparseAdam", {{"lr", 1}}));
   const auto train = [&](uint32_t shards, int idle_rounds) {

@@ -33,7 +33,7 @@ inline double YoungRowsDamping(double age, double clocks) {
   return 1 / (1 + kDampingPerSquaredAge * age * age / maturity);
 }
 
-// An old gradient feeds the swings that momentum would otherwise damp. So Adam lets a gradient move
+// An old gradient feeds the swings that momentum would otherwise damp. So a gradient moves
 // the weights as far at once as ever, but spreads the rest over 1 + lead times as many clocks.
 inline double MomentumLead(double age) {
   constexpr double kLeadPerAge = 2;

@@ -11,7 +11,6 @@ Cause: src/core/model/age_damping.h: AgeDamping leaves ages up to 2 undamped in 
   damping. That is a guess.
 """
 
-# Open: broken promise.
 import multiprocessing
 import time
 

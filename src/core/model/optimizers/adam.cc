@@ -15,7 +15,7 @@ auto FormulaForShare(const TableRound& round) {
   const pb::Optimizer& options = round.spec.optimizer();
   const bool decoupled = options.kind() == pb::Optimizer::ADAMW;
   const double beta1 = round.momentum.value_or(options.beta1());
-  const Forgetting of_m(round.lead == 0 ? beta1 : 1 - (1 - beta1) / (1 + round.lead));
+  const Forgetting of_m = WithLead(beta1, round.lead);
   const Forgetting of_v(options.beta2());
   const double correction_m = of_m.After(std::max(round.clocks, round.share));
   const double root_correction_v = std::sqrt(of_v.After(std::max(round.clocks, round.share)));

@@ -73,24 +73,39 @@ struct MeanMomentum {
 // A buffer that holds whole clocks' worth: buffer = keep * buffer + gain * g. Whatever the share,
 // a gradient adds up to the same distance, and is spread over as many clocks.
 struct Momentum {
-  static Momentum Of(double momentum, const Forgetting& forgetting, double share,
-                     double foresight) {
-    const double forgotten = forgetting.After(share);
-    return {ToFloat(1 - forgotten), ToFloat(forgotten / ((1 - momentum) * share)),
-            MeanMomentum::Of(forgetting, share, foresight)};
-  }
-
   // Returns the direction to move in.
   float Add(float g, float& buffer) const {
     const float before = buffer;
     buffer = Saturate(keep * buffer + gain * g);
-    return mean(before, buffer);
+    const float direction = mean(before, buffer);
+    return lead == 0 ? direction : Saturate(trail * direction + lead * g);
   }
 
   float keep;
   float gain;
   MeanMomentum mean = {};
+  float trail = 1;  // The weights of the buffer and of the gradient in the direction.
+  float lead = 0;
 };
+
+// A momentum that spreads a gradient over 1 + lead times as many clocks. See age_damping.h.
+inline Forgetting WithLead(double momentum, double lead) {
+  return Forgetting(lead == 0 ? momentum : 1 - (1 - momentum) / (1 + lead));
+}
+
+inline auto MomentumForShare(double momentum, const TableRound& round) {
+  const double lead = round.buffer_lead;
+  // What the slower buffer lacks of a gradient's first move.
+  const double at_once = lead == 0 ? 0 : lead / (lead + momentum);
+  return [=, forgetting = WithLead(momentum, lead), foresight = round.foresight](double share) {
+    const double forgotten = forgetting.After(share);
+    return Momentum{.keep = ToFloat(1 - forgotten),
+                    .gain = ToFloat(forgotten / ((1 - momentum) * share)),
+                    .mean = MeanMomentum::Of(forgetting, share, foresight),
+                    .trail = ToFloat(1 - at_once * (1 - momentum)),
+                    .lead = ToFloat(at_once / share)};
+  };
+}
 
 // Taking `formula` by value tells the compiler that no store can change it.
 template <typename Formula, typename... Float>

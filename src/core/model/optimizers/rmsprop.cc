@@ -72,7 +72,7 @@ RuleForShare Prepare(const TableRound& round) {
   // With no bias correction, the first rounds of a clock would divide by less than its whole does.
   const double clocks = std::max(round.clocks, round.share);
   const double early = std::sqrt(of_v.After(clocks) / of_v.After(std::ceil(clocks)));
-  return [=, &options, of_buffer = Forgetting(momentum)](double share) {
+  return [=, &options, momentum_for = MomentumForShare(momentum, round)](double share) {
     const double renewed = std::min(2 * share / (1 + share), 1.0);
     const double forgotten = of_v.After(share);
     const WithoutMomentum plain = {{.gradient = Gradient::Of(round, share),
@@ -84,11 +84,9 @@ RuleForShare Prepare(const TableRound& round) {
                                     .lr = ToFloat(share < 1 ? round.lr * early : round.lr)}};
     if (options.momentum() == 0) return options.centered() ? RuleOf<3>(plain) : RuleOf<2>(plain);
     // While a schedule holds the momentum at 0, PyTorch leaves the buffer alone.
-    const WithMomentum rule =
-        momentum == 0
-            ? WithMomentum{plain, {1, 0}, 1, 0}
-            : WithMomentum{plain, Momentum::Of(momentum, of_buffer, share, round.foresight), 0,
-                           ToFloat(share)};
+    const WithMomentum rule = momentum == 0
+                                  ? WithMomentum{plain, {1, 0}, 1, 0}
+                                  : WithMomentum{plain, momentum_for(share), 0, ToFloat(share)};
     return options.centered() ? RuleOf<4>(rule) : RuleOf<3>(rule);
   };
 }

@@ -47,14 +47,14 @@ RuleForShare Prepare(const TableRound& round) {
   // PyTorch starts the buffer as the first gradient itself.
   const float undamped =
       round.clocks <= 1 || round.awaits_momentum ? 1 : ToFloat(1 - options.dampening());
-  return [=, nesterov = options.nesterov(), forgetting = Forgetting(momentum)](double share) {
-    return RuleOf<1>(
-        MomentumSgd{.gradient = Gradient::Of(round, share),
-                    .momentum = Momentum::Of(momentum, forgetting, share, round.foresight),
-                    .undamped = undamped,
-                    .of_gradient = nesterov ? 1.0F : 0.0F,
-                    .of_buffer = ToFloat(nesterov ? share * momentum : share),
-                    .lr = lr});
+  return [=, nesterov = options.nesterov(),
+          momentum_for = MomentumForShare(momentum, round)](double share) {
+    return RuleOf<1>(MomentumSgd{.gradient = Gradient::Of(round, share),
+                                 .momentum = momentum_for(share),
+                                 .undamped = undamped,
+                                 .of_gradient = nesterov ? 1.0F : 0.0F,
+                                 .of_buffer = ToFloat(nesterov ? share * momentum : share),
+                                 .lr = lr});
   };
 }
 

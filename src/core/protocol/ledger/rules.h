@@ -76,6 +76,8 @@ constexpr uint32_t kRulesWithClocksOfRows = 9;
 constexpr uint32_t kRulesWithLateSharing = 9;
 // No new table takes a name that an export needs for another.
 constexpr uint32_t kRulesWithExportableNames = 9;
+// The momentum of SGD and RMSprop spreads old gradients over more clocks.
+constexpr uint32_t kRulesWithLedBuffers = 9;
 constexpr uint32_t kRules = 9;
 
 }  // namespace paceline

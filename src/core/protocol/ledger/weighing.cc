@@ -136,6 +136,7 @@ RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest, FleetD
 
   RoundScale scale{.tables = ScaleTables(state, steps), .clock = ledger.TrainingClock()};
   scale.caps_shares = state.rules() >= kRulesWithCappedShares;
+  scale.leads_buffers = state.rules() >= kRulesWithLedBuffers;
   scale.sketches_counts = state.rules() < kRulesWithExactCounts;
   if (total == 0) return scale;
   const bool lockstep = manifest.steps(0).bound() == kLockstep;
