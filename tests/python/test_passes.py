@@ -1,5 +1,7 @@
 import contextlib
 import datetime
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -198,6 +200,30 @@ def test_workers_that_accumulate_share_a_shuffled_pass_exactly(up, mode):
     with ThreadPoolExecutor(3) as pool:
         list(pool.map(train, (1, 3, 5)))
     assert_array_equal(cluster.observe("seen", range(1002)).ravel(), [1] * 1001 + [0])
+
+
+KILLED = """
+import os, sys, paceline
+step, _ = next(loop := paceline.connect(sys.argv[1]).steps(paceline.Pass("day", 10, 1)))
+step.push().wait()
+os.kill(os.getpid(), 9)
+"""
+
+
+@pytest.mark.parametrize("has_survivor", [False, True])
+def test_only_a_live_worker_vouches_for_a_pass_with_no_fingerprint(has_survivor):
+    day = paceline.Pass("day", 10, 1)
+    with paceline.local_cluster(1, replicas=1, mode="async") as job, paceline.connect(job) as other:
+        if has_survivor:
+            next(other.steps(day))
+        with other.paused():
+            assert subprocess.run([sys.executable, "-c", KILLED, job]).returncode == -9
+            with paceline.connect(job) as late:
+                if has_survivor:
+                    assert next(late.steps(day))
+                else:
+                    with pytest.raises(paceline.InvalidArgument, match="left at 1 of its 10"):
+                        next(late.steps(day))
 
 
 def test_an_unfinished_pass_with_no_fingerprint_is_only_for_its_own_run(up):

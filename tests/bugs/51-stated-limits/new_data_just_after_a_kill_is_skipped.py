@@ -3,7 +3,6 @@ comes within `idle_timeout`. It is let in, and skips half of its data. The contr
 
 Promise: docs/python.md (Losing no data): each item is trained exactly once
 """
-# Open: lost data.
 
 import subprocess
 import sys

@@ -67,7 +67,7 @@ void PassShare::Leave() {
   interrupted_.clear();
   join_.Clear();
   error_.clear();
-  admitted_ = listing_wanted_ = false;
+  admitted_ = listing_wanted_ = has_sought_ = false;
   finished_at_ = new_parts_ = 0;
   finished_earlier_.reset();
   offer_.clear();
@@ -82,9 +82,17 @@ bool PassShare::Pursue(bool may_ask) {
     command_ = 0;
     if (!outcome->notice().empty()) notice_ = outcome->notice();
     listing_wanted_ = asked && outcome->wants_listing();
-    if (listing_wanted_) {
+    const bool was_seeking = std::exchange(is_seeking_, false) && asked;
+    if (was_seeking) {
+      has_sought_ = true;
+      join_.set_has_heard_user(outcome->sought_is_connected());
+    }
+    if (listing_wanted_ || was_seeking) {
       asked = false;
       join_.set_member(0);
+    } else if (asked && outcome->wants_user() && !has_sought_) {
+      SeekUsers();
+      return true;
     } else if (asked) {
       error_ = outcome->error();
       finished_at_ = outcome->pass_finished() ? outcome->version() : 0;
@@ -103,6 +111,13 @@ bool PassShare::Pursue(bool may_ask) {
   if (listing_wanted_) *command.mutable_join_pass()->mutable_listing() = *listing_;
   command_ = commands_.Submit(std::move(command), {});
   return true;
+}
+
+void PassShare::SeekUsers() {
+  pb::Command command;
+  command.mutable_barrier()->set_sought_in_pass(name());
+  command_ = commands_.Submit(std::move(command), {});
+  is_seeking_ = true;
 }
 
 bool PassShare::Joined() const {

@@ -94,6 +94,7 @@ class PassShare {
   double InBatches(uint64_t items) const {
     return static_cast<double>(items) / static_cast<double>(batch_);
   }
+  void SeekUsers();
   bool Joined() const;
   bool ListingIsOutdated() const;
   bool AwaitsExtension();
@@ -121,6 +122,8 @@ class PassShare {
   std::shared_ptr<const pb::Listing> listing_;
   Version listed_after_ = 0;  // The latest rollback when it was chosen.
   bool listing_wanted_ = false;
+  bool is_seeking_ = false;  // `command_` asks whether any of the pass's workers is connected.
+  bool has_sought_ = false;
   bool came_late_ = false;
   bool declines_ = false;
   std::string interrupted_;  // A pass's name.

@@ -59,9 +59,8 @@ std::vector<pb::Outcome> Announcer::OutcomesFor(Client& client) {
         barrier = *fresh;
         at_barriers_.insert(client.peer);
       }
-      const Peer sought = command.barrier().sought();
       const std::optional<bool> found =
-          sought == 0 ? false : watch_.companies().IsConnected(sought, barrier.asked_at);
+          watch_.companies().Seek(command.barrier(), barrier.asked_at);
       if (found.has_value() && keeper_.Confirmed(barrier.record_ticket) &&
           director_.Confirmed(barrier.replicas_ticket) &&
           !clients_.HasYetToSee(command.barrier().witness(), command.seen_version())) {

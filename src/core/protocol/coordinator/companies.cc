@@ -5,6 +5,8 @@
 
 #include "core/protocol/timing/views.h"
 
+#include "core/protocol/ledger/pass_queue.h"
+
 namespace paceline {
 namespace {
 
@@ -53,6 +55,19 @@ std::optional<bool> Companies::IsConnected(Peer session, Time asked_at) const {
   if (record != nullptr && record->session() != session) return false;
   if (client->beat.sequence() > 0 && client->heard > asked_at && !client->hung_up) return true;
   return MayStillSpeak(*client) ? std::nullopt : std::optional(false);
+}
+
+std::optional<bool> Companies::Seek(const pb::Command::Barrier& barrier, Time asked_at) const {
+  if (barrier.sought() != 0) return IsConnected(barrier.sought(), asked_at);
+  if (barrier.sought_in_pass().empty()) return false;
+  bool may_yet_be = false;
+  for (const pb::WorkerRecord& worker : ledger_.state().workers()) {
+    if (!BelongsToPass(worker, barrier.sought_in_pass())) continue;
+    const std::optional<bool> found = IsConnected(worker.session(), asked_at);
+    if (found.value_or(false)) return true;
+    may_yet_be |= !found.has_value();
+  }
+  return may_yet_be ? std::nullopt : std::optional(false);
 }
 
 uint32_t Companies::SharersOf(const std::string& pass) const {

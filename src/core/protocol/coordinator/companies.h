@@ -16,13 +16,14 @@ class Companies {
   Companies(const Ledger& ledger, ClientRoster& clients) : ledger_(ledger), clients_(clients) {}
 
   void FillView(const Client& client, pb::View::Fleet& fleet) const;
-  // Whether that worker's session has been heard since `asked_at`. None while it may yet be.
-  std::optional<bool> IsConnected(Peer session, Time asked_at) const;
+  // Whether a worker that is sought has been heard since `asked_at`. None while one may yet be.
+  std::optional<bool> Seek(const pb::Command::Barrier& barrier, Time asked_at) const;
 
  private:
   template <typename Value>
   using ByName = absl::flat_hash_map<std::string, Value>;
 
+  std::optional<bool> IsConnected(Peer session, Time asked_at) const;
   bool IsIdleTimeoutOver(Duration since) const;
   bool MayStillSpeak(const Client& client) const;
   uint32_t SharersOf(const std::string& pass) const;

@@ -115,4 +115,9 @@ void TopUpShare(pb::PassRecord& pass, Ranges& share, uint64_t want, size_t worke
   DropItems(*pass.mutable_unclaimed(), count);
 }
 
+bool BelongsToPass(const pb::WorkerRecord& worker, const std::string& pass) {
+  return worker.state() != pb::WorkerRecord::LEFT &&
+         (worker.pass() == pass || std::ranges::count(worker.unnamed_data_passes(), pass) > 0);
+}
+
 }  // namespace paceline

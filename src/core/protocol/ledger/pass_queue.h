@@ -28,4 +28,7 @@ void ReturnShare(pb::PassRecord& pass, Ranges& share);
 void TopUpShare(pb::PassRecord& pass, Ranges& share, uint64_t want, size_t workers,
                 uint64_t batch = 0);
 
+// Whether its process is in that pass, or has left it for another and may come back.
+bool BelongsToPass(const pb::WorkerRecord& worker, const std::string& pass);
+
 }  // namespace paceline

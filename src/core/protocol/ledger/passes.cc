@@ -41,20 +41,20 @@ std::string MismatchOf(const pb::PassRecord& pass, const pb::Command::JoinPass& 
 
 // Nobody can tell its restart from new data under an old name. A worker belongs to the pass's run
 // if it was connected while that was in use, or if one that belongs to it still is.
-bool IsOfAnotherRun(const pb::Command::JoinPass& join, const pb::PassRecord& pass,
-                    const pb::LedgerState& state, int64_t unix_millis) {
+bool MayBeOfAnotherRun(const pb::Command::JoinPass& join, const pb::PassRecord& pass) {
   if (pass.saved() == 0 || pass.last_member() == 0) return false;
-  return join.first_member() > pass.last_member() &&
-         std::ranges::none_of(state.workers(), [&](const pb::WorkerRecord& worker) {
-           // A rollback ends every membership, and a worker rejoins only with its next step.
-           const double away =
-               static_cast<double>(unix_millis - worker.dismissed_unix_millis()) / 1000;
-           const bool may_return = worker.state() == pb::WorkerRecord::DEAD &&
-                                   worker.rolled_back() && away < state.settings().idle_timeout();
-           return (!HasGone(worker) || may_return) &&
-                  (worker.pass() == pass.name() ||
-                   std::ranges::count(worker.unnamed_data_passes(), pass.name()) > 0);
-         });
+  return join.first_member() > pass.last_member() && !join.has_heard_user();
+}
+
+// One that was killed looks the same here, until it is given up.
+bool MayHaveUsers(const pb::PassRecord& pass, const pb::LedgerState& state, int64_t unix_millis) {
+  return std::ranges::any_of(state.workers(), [&](const pb::WorkerRecord& worker) {
+    // A rollback ends every membership, and a worker rejoins only with its next step.
+    const double away = static_cast<double>(unix_millis - worker.dismissed_unix_millis()) / 1000;
+    const bool may_return = worker.state() == pb::WorkerRecord::DEAD && worker.rolled_back() &&
+                            away < state.settings().idle_timeout();
+    return (!HasGone(worker) || may_return) && BelongsToPass(worker, pass.name());
+  });
 }
 
 // A worker may leave a pass for another, as to validate, and come back.
@@ -154,7 +154,8 @@ std::optional<pb::Outcome> Ledger::TurnAway(const pb::Command::JoinPass& join) c
     outcome.set_pass_examples(pass->examples());
     outcome.set_pass_verified(Grows(*pass) ||
                               (!join.fingerprint().empty() && !pass->fingerprint().empty()));
-  } else if (pass != nullptr && IsOfAnotherRun(join, *pass, state_, unix_millis_)) {
+  } else if (pass != nullptr && MayBeOfAnotherRun(join, *pass)) {
+    outcome.set_wants_user(MayHaveUsers(*pass, state_, unix_millis_));
     outcome.set_error(fmt::format(
         "pass '{}' was left at {} of its {} items before this worker connected, and no fingerprint "
         "says whether this is the same data. Give new data a new name. To go on with the same "
@@ -182,6 +183,7 @@ void Ledger::JoinPass(const pb::Command::JoinPass& join, pb::Outcome& outcome) {
   // A late copy of one that was answered without a round. It would take the share from under steps.
   if (outcome.sequence() < asker->pass_sequence()) return;
   if (const std::optional<pb::Outcome> answer = TurnAway(join)) {
+    outcome.set_wants_user(answer->wants_user());
     Refuse(answer->error());
     // A later command of this round may bring the pass back.
     if (answer->has_absent_at()) return outcome.set_absent_at(version() - 1);
