@@ -4,7 +4,7 @@
 
 **Cause.** The loop took a cursor for safe unless its source had a `state_dict()`.
 
-**Fix.** A worker that uses cursors draws nothing early, until it has pushed a cursor that came in its batch. A sequence has no position, so it is exempt. A cursor that comes unannounced, with a batch drawn, is refused.
+**Fix.** A worker that uses cursors draws nothing early, until it has pushed a cursor that came in its batch. A sequence has no position, so it is exempt. Nor does any source's first step draw early, since we had at first refused an ordinary script there. A later cursor that comes unannounced, with a batch drawn, is refused.
 
 **Rejected.** To save each cursor one step late would repeat a batch if the cursor is computed from the batch.
 

@@ -9,12 +9,17 @@ class LookAhead:
 
     def __init__(self, account: Account, expects_cursors: bool) -> None:
         self._account = account
-        self.is_safe = not expects_cursors
+        self._suits_cursors = not expects_cursors
+
+    @property
+    def is_safe(self) -> bool:
+        """Before a step has its batches. The source's first shows whether cursors are pushed."""
+        return self._suits_cursors and self._account.used() > 0
 
     def check(self, cursor: bytes) -> None:
         """Before the step in hand is pushed with it."""
-        self.is_safe = _carries(self._account.latest_batch(), cursor)
-        if not (self.is_safe or all(it.is_repeat for it in self._account.waiting())):
+        self._suits_cursors = _carries(self._account.latest_batch(), cursor)
+        if not (self._suits_cursors or all(it.is_repeat for it in self._account.waiting())):
             raise InvalidArgument(
                 "prefetch= has drawn the next batch, so a cursor from its source would skip that. "
                 "Read worker.cursor before the loop, which then draws none early. Or take each "

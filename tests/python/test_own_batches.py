@@ -119,7 +119,8 @@ def test_a_batch_drawn_early_from_what_may_not_begin_again_is_named(worker):
     stream = Stream()
     for step, key in worker.steps(stream, prefetch=ahead):
         train(step, key)
-        break
+        if key:
+            break
     with pytest.raises(paceline.StepDropped, match=r"iter\(batches\)"):
         worker.steps(stream, prefetch=ahead)
 
@@ -182,7 +183,7 @@ def test_a_cursor_is_refused_while_prefetch_keeps_its_loader_ahead(worker):
     reader = Reader(4)
     with pytest.raises(paceline.InvalidArgument, match="state_dict"):  # noqa: PT012
         for step, key in worker.steps(reader, prefetch=ahead):
-            train(step, key, cursor=reader.state_dict())
+            train(step, key, cursor=reader.state_dict() if key else None)
     assert worker.cursor is None
 
 
@@ -190,7 +191,6 @@ def test_a_cursor_is_refused_while_prefetch_keeps_its_loader_ahead(worker):
 @pytest.mark.parametrize("every", [1, 3])
 def test_a_loop_with_cursors_draws_early_only_if_its_batches_carry_them(worker, is_carried, every):
     reader, fetched = Reader(6), []
-    reader.place = int(worker.cursor or 0)
     batches = ((key, reader.state_dict() if is_carried else None) for key in reader)
 
     def note(batch):
