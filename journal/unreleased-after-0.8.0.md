@@ -18,7 +18,7 @@ Its own journal explains each part. Release 0.9.0 takes only fixes from it.
 | `table set` destroys the adapter's records | [Taken](bugs/table_set_destroys_the_adapters_records.md) |
 | Set-ups of scripts need a quick machine | Its waits for events were taken, and its longer limits and retries were not |
 | Weightless steps are missing from snapshots, and age no rows | Not yet taken. Both have open scripts |
-| A step that is dropped just before a `break` is reported only at `close()` | Not yet taken |
+| A step that is dropped just before a `break` is reported only at `close()` | [Fixed otherwise](bugs/step_dropped_before_a_break.md), but for own batches outside `epochs()` |
 | A slow machine keeps its roles, and a hot shard loses its primary | Not yet taken. The fix replaces how speeds are compared (`slow-machines.md` there) |
 | A machine that returns, flaps or is paused stalls the job | Not yet taken. The fix relays etcd's connections (`etcd-relay.md` there) |
 | Workers on full links blame a healthy primary. A quorum is miscounted at a barrier | Not yet taken |
@@ -31,5 +31,5 @@ Its own journal explains each part. Release 0.9.0 takes only fixes from it.
 | A rank that leaves a loop by `break` validates before the others have ended | Fixed with the barriers |
 | A late worker with no rank misses epochs | [Fixed](bugs/late_worker_misses_epochs.md) |
 | A Parquet file that is overwritten as it is opened raises `IndexError` | Fixed: it is opened again |
-| The others validate without a step that was dropped before a `break` | Open |
+| The others validate without a step that was dropped before a `break` | [Fixed](bugs/step_dropped_before_a_break.md) |
 | A spare takes over no member of etcd. A second host that is lost as another returns stops the job | Open |

@@ -8,6 +8,6 @@
 
 **Cost.** Workers with no rank now wait for a dead one too, with no limit but their `timeout`.
 
-**Open.** With no ranks, and `workers` left at 1, a late worker cannot be told from a restart. To refuse it would refuse every restart of a finished script. `untold_late_worker_misses_epochs.py` shows it.
+**Open.** With no ranks or names, and `workers` left at 1, a late worker cannot be told from a restart. To refuse it would refuse every restart of a finished script. See [untold_late_worker_misses_epochs](untold_late_worker_misses_epochs.md).
 
 **Test.** `tests/bugs/35-own-batches/late_worker_misses_epochs.py`, and `tests/python/adapter/test_state_meetings.py`.

@@ -4,6 +4,7 @@ from contextlib import nullcontext
 from functools import partial
 
 import pytest
+import state_support
 import torch
 
 import paceline
@@ -88,3 +89,17 @@ def test_a_restart_trains_no_loop_on_top_of_the_edit_that_followed_it(job, who, 
     sgd = torch.optim.SGD(plain.parameters(), lr=1)
     script(plain, sgd, range, lambda it, scheduler: it, nullcontext)
     assert paceline.observe(job).read({"0": None})["0"] == pytest.approx(plain[0].tolist())
+
+
+def test_a_late_worker_under_another_name_is_no_restart(job):
+    def run(name, **options):
+        with state_support.launch(job, name=name, **options) as made:
+            for _ in made[1].epochs("run", 1):
+                state_support.train(*made, [[0]])
+
+    run("first")
+    run("first")
+    with pytest.raises(paceline.InvalidArgument, match="worker 'second'"):
+        run("second")
+    run("second", rank=0)
+    assert state_support.in_job(job, "steps") == [1]

@@ -23,6 +23,8 @@ class Attendance:
 
     def enter(self, workers: int, finished: int) -> None:
         if self._rank is None:
+            if workers == 1 and self._records.worker._is_named:
+                self._enter_by_name(finished)
             return
         records, record = self._records, self._record(self._rank)
         is_uncounted = self._rank >= workers and records.get(record) is None
@@ -33,6 +35,21 @@ class Attendance:
                 "of ranks as workers=, and these epochs a new name to train them again"
             )
         records.put_once(record, 0)
+
+    def _enter_by_name(self, finished: int) -> None:
+        """A name stands for its worker's part of the data, so another one is no restart."""
+        records, anybody = self._records, f"named workers in epochs {self._epochs}"
+        if records.get(own := f"worker {records.worker.name} in epochs {self._epochs}"):
+            return
+        if finished and records.get(self._fleet) and records.get(anybody):
+            raise InvalidArgument(
+                f"the job has finished {finished} epochs of '{self._epochs}' without the batches "
+                f"of worker '{records.worker.name}', which it did not know of. If this is a "
+                "restart, connect under the earlier name, or give Optimizer rank=0. Otherwise give "
+                "every Optimizer their number as workers=, and these epochs a new name"
+            )
+        records.put(own, True)
+        records.put(anybody, True)
 
     def gather(
         self, workers: int, loop_end: int | None, meet: Callable[[Callable[[], Needs]], None]

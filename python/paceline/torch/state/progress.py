@@ -102,8 +102,8 @@ class Progress:
 
     def note_gradient(self) -> None:
         if self._scoring and (epochs := self._meeting.epochs) is not None:
-            epochs.note_trained(self._meeting.place.loops + self._scoring)
             self._require_same_loop(epochs)
+            epochs.note_trained(self._meeting.place.loops + self._scoring)
             self._count_loops(self._scoring, Data(None))
         self.has_gradient = True
 
