@@ -11,7 +11,6 @@ Cause: python/paceline/torch/tables/collections.py:Collection keeps `weight`, a 
   program never uses it.
 """
 
-# Open: broken promise.
 import subprocess
 import sys
 

@@ -12,7 +12,6 @@ Cause: python/paceline/torch/tables/tracing.py:make_traceable leaves the Table, 
   difference, by giving the whole table for detach() if it is small.
 """
 
-# Open: crash.
 import torch
 from torch import nn
 

@@ -11,7 +11,6 @@ Cause: python/paceline/torch/tables/tracing.py:make_traceable passes over any mo
   is not PyTorch's own, so the program keeps a lookup in a Table with no memory.
 """
 
-# Open: crash.
 import torch
 from torch import nn
 

@@ -7,6 +7,7 @@ import torch
 from safetensors.torch import load_file
 from tables_support import IDS, Table, loop, sgd, train
 from torch import nn
+from torch.nn import functional
 from torch.testing import assert_close
 
 import paceline
@@ -65,6 +66,54 @@ def test_a_loaded_model_passes_torch_export(worker, tmp_path, table):
         program = torch.export.export(fresh, example, dynamic_shapes=any_batch, strict=strict)
         torch.export.save(program, file)
         assert_close(torch.export.load(file).module()(SOME_UNSEEN), expected)
+
+
+class Own(nn.Embedding):
+    def forward(self, ids):
+        return super().forward(ids % self.weight.shape[0])
+
+
+USES = {
+    "a subclass": lambda table, ids: table(ids),
+    "a function": lambda table, ids: functional.embedding(ids, table.weight.detach()),
+    "bags": lambda table, ids: functional.embedding_bag(ids, table.weight, padding_idx=1),
+    "an index": lambda table, ids: table.weight[ids - 1] + ids.sum().type_as(table.weight),
+    "all rows": lambda table, ids: table(ids) @ table.weight.T @ (2 * table.weight),
+    "normalized rows": lambda table, ids: functional.normalize(table.weight)[ids],
+}
+
+
+class User(nn.Module):
+    def __init__(self, rows, use="a subclass"):
+        super().__init__()
+        self.table, self.use = Own(rows, 4, device="meta"), USES[use]
+        pt.convert(self, init=paceline.Normal(), expire_after=1000)
+
+    def forward(self, ids):
+        return self.use(self.table, ids)
+
+
+@pytest.mark.parametrize("strict", [False, True])
+@pytest.mark.parametrize("rows", [12, HUGE])
+@pytest.mark.parametrize("use", USES)
+def test_a_program_follows_any_use_of_a_table_and_holds_none(worker, tmp_path, use, rows, strict):
+    model, fresh, file = User(rows), User(rows, use), io.BytesIO()
+    train_on(SOME_UNSEEN[:2], model, pt.Optimizer(sgd(model), model, worker))
+    paceline.export(tmp_path / "model", worker.job)
+    pt.load(fresh, tmp_path / "model")
+    weight = fresh.table.weight
+    if rows != HUGE:
+        weight.data[2] = 7
+    if use.endswith("rows") and rows == HUGE:
+        with pytest.raises(Exception, match=None if strict else "cannot be used as one tensor"):
+            torch.export.export(fresh, (SOME_UNSEEN,), strict=strict)
+    else:
+        program = torch.export.export(fresh, (SOME_UNSEEN.flip(0),), strict=strict)
+        assert not program.state_dict
+        assert {type(it) for it in program.constants.values()} == {torch.Tensor}
+        torch.export.save(program, file)
+        assert_close(torch.export.load(file).module()(SOME_UNSEEN), fresh(SOME_UNSEEN))
+    assert next(fresh.parameters()) is weight is fresh.table.weight
 
 
 @pytest.mark.parametrize("table", ["collection", "meta", "huge"])

@@ -80,7 +80,7 @@ class Collection(nn.Module):
         device = torch.get_default_device()
         device = torch.device("cpu") if device.type == "meta" else device
         self.weight = Table.parameter(rows, (device, torch.get_default_dtype()))
-        self._rows = rows  # For torch.export, which puts a fake tensor in the weight's place.
+        self._rows = rows  # For the compiler, which cannot look into the weight.
         self._conversion = Conversion(True, optimizer, options)
 
     def __setstate__(self, state: dict[str, Any]) -> None:
@@ -109,7 +109,7 @@ class Collection(nn.Module):
 
     def _save_to_state_dict(self, destination: Any, prefix: str, keep_vars: bool) -> None:
         super()._save_to_state_dict(destination, prefix, keep_vars)
-        del destination[prefix + "weight"]
+        destination.pop(prefix + "weight", None)  # It is no parameter during torch.export.
         if isinstance(destination, WithoutRows):
             return
         rows = self._rows

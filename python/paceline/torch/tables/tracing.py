@@ -39,7 +39,7 @@ def traced_rows(rows: Rows, table: str, ids: Tensor, weight: Tensor) -> Tensor:
 
 
 def make_traceable(model: nn.Module) -> None:
-    """For the embeddings that are too large to be one tensor."""
+    """Lets torch.compile and torch.jit.trace record the embeddings that are not one tensor."""
     for module in model.modules():
         weight = table_of(module)
         is_plain = type(module).forward in (nn.Embedding.forward, nn.EmbeddingBag.forward)
@@ -48,7 +48,7 @@ def make_traceable(model: nn.Module) -> None:
 
 
 class Forward:
-    """Keeps the rows, since torch.export puts a fake tensor in the weight's place."""
+    """Keeps the rows, since the compiler cannot look into the weight."""
 
     def __init__(self, module: Any, rows: Rows) -> None:
         self._module, self._rows = module, rows

@@ -1,0 +1,171 @@
+"""Keeps a loaded model's tables out of the programs that torch.export makes.
+
+A program keeps every parameter, used or not, and a table has no memory to run or save. So while a
+model is exported, its tables are no parameters, and each use of one is recorded as a search.
+"""
+
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from functools import wraps
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.export import _trace
+from torch.nn import functional
+from torch.utils._pytree import tree_map_only
+
+from paceline._errors import InvalidArgument
+from paceline.torch.tables.intercept import METADATA
+from paceline.torch.tables.pooling import pooled, shaped
+from paceline.torch.tables.table import MAX_NORM_ADVICE, Table
+from paceline.torch.tables.tracing import traced_rows
+
+_OF_ANY_SIZE = METADATA - {"nbytes", "nelement", "numel"}
+_OF_ANY_SIZE |= {"new_empty", "new_full", "new_ones", "new_tensor", "new_zeros"}
+_ARITHMETIC = "add", "sub", "mul", "truediv", "matmul", "pow"
+_OPERATORS = (
+    *_ARITHMETIC,
+    *(f"r{it}" for it in _ARITHMETIC),
+    "neg",
+    "eq",
+    "ne",
+    "lt",
+    "le",
+    "gt",
+    "ge",
+)
+
+
+class _Traced:
+    """It takes a table's place. It is no tensor, which strict=True would copy into the program."""
+
+    def __init__(self, table: Table) -> None:
+        self.rows, self.shape, self.empty = table.rows, table.shape, table.new_empty((0, 0))
+        self.can_be_whole = table.rows.can_be_whole
+
+    @classmethod
+    def __torch_function__(
+        cls, function: Any, types: Any, args: Any = (), kwargs: Any = None
+    ) -> Any:
+        kwargs = kwargs or {}
+        if function is functional.embedding:
+            return _embedding(*args, **kwargs)
+        if function is functional.embedding_bag:
+            return _embedding_bag(*args, **kwargs)
+        if function is Tensor.to or function is Tensor.type_as:
+            return function(args[0], args[1].empty, *args[2:], **kwargs)
+        args, kwargs = tree_map_only(_Traced, _Traced.whole, (args, kwargs))
+        return function(*args, **kwargs)
+
+    def __getattr__(self, name: str) -> Any:
+        if name.startswith("_") or not hasattr(self.empty, name):
+            raise AttributeError(name)
+        return getattr(self.empty if name in _OF_ANY_SIZE else self.whole(), name)
+
+    def __getitem__(self, index: Any) -> Tensor:
+        if isinstance(index, Tensor) and index.dtype in (torch.int32, torch.int64):
+            return _embedding(index + len(self) * (index < 0), self)
+        return self.whole()[index]
+
+    def __len__(self) -> int:
+        return self.shape[0]
+
+    def size(self, dim: int | None = None) -> torch.Size | int:
+        return self.shape if dim is None else self.shape[dim]
+
+    def detach(self) -> "_Traced":
+        return self
+
+    data = property(detach)
+
+    def whole(self) -> Tensor:
+        if not self.can_be_whole:
+            raise InvalidArgument(f"{self.rows} cannot be used as one tensor. Look up its rows")
+        return self.look_up(torch.arange(len(self)))
+
+    def look_up(self, ids: Tensor, max_norm: float | None = None) -> Tensor:
+        if max_norm is not None:
+            raise InvalidArgument(MAX_NORM_ADVICE)
+        return traced_rows(self.rows, self.rows.only, ids, self.empty)
+
+
+# These two have PyTorch's signatures, since strict=True passes the arguments as they were written.
+def _embedding(
+    input: Tensor,
+    weight: _Traced,
+    padding_idx: int | None = None,
+    max_norm: float | None = None,
+    *_: Any,
+    **__: Any,
+) -> Tensor:
+    return shaped(weight.look_up(input, max_norm), input)
+
+
+def _embedding_bag(
+    input: Tensor,
+    weight: _Traced,
+    offsets: Tensor | None = None,
+    max_norm: float | None = None,
+    norm_type: float = 2,
+    scale_grad_by_freq: bool = False,
+    mode: str = "mean",
+    sparse: bool = False,
+    per_sample_weights: Tensor | None = None,
+    include_last_offset: bool = False,
+    padding_idx: int | None = None,
+) -> Tensor:
+    padding = None if padding_idx is None else padding_idx + len(weight) * (padding_idx < 0)
+    bags = offsets, per_sample_weights, include_last_offset
+    return pooled(weight.look_up(input, max_norm), input, padding, mode, *bags)
+
+
+def _on_whole(name: str) -> Callable[..., Any]:
+    return lambda traced, *args: getattr(traced.whole(), name)(*args)
+
+
+for _name in _OPERATORS:
+    setattr(_Traced, f"__{_name}__", _on_whole(f"__{_name}__"))
+
+
+@contextmanager
+def _changed(owner: object, attributes: dict[str, Any]) -> Iterator[None]:
+    own = vars(owner)
+    before = {name: own[name] for name in attributes if name in own}
+    own.update(attributes)
+    try:
+        yield
+    finally:
+        own.update(before)
+        for name in attributes.keys() - before.keys():
+            del own[name]
+
+
+def _hide_tables(module: nn.Module, stack: ExitStack) -> None:
+    parameters: dict[str, object] = dict(module._parameters)
+    tables = {
+        name: it
+        for name, it in parameters.items()
+        if isinstance(it, Table) and it.rows.is_loaded and it.rows.source is None
+    }
+    if not tables:
+        return
+    for table in tables.values():  # The script may have changed it since the load.
+        stack.enter_context(_changed(table.rows, {"held": table.rows.contents()}))
+    others = {name: it for name, it in parameters.items() if name not in tables}
+    traced = {name: _Traced(table) for name, table in tables.items()}
+    stack.enter_context(_changed(module, {**traced, "_parameters": others}))
+
+
+def register() -> None:
+    """PyTorch has no hook that runs before it collects the parameters."""
+    export = _trace._export
+
+    @wraps(export)
+    def without_tables(mod: nn.Module, *args: Any, **kwargs: Any) -> Any:
+        with ExitStack() as stack:
+            for module in mod.modules():
+                _hide_tables(module, stack)
+            return export(mod, *args, **kwargs)
+
+    _trace._export = without_tables
