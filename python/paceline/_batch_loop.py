@@ -33,6 +33,7 @@ class BatchLoop(Loop[Any]):
         self._is_astray = False  # It has gone back to batches that are not as they were.
         self.limit: int | None = None  # After so many batches, it will be left.
         self.has_repeated = False  # It has handed out a batch twice.
+        self.is_checked_at_close = True  # The adapter has a check of its own.
 
     def __next__(self) -> tuple[Step, Any]:
         self._steps.finish_step()
@@ -69,6 +70,8 @@ class BatchLoop(Loop[Any]):
         while not self._has_batch():  # A rollback has taken it to the end.
             self._steps.close()
             step = self._begin()
+        if self.is_checked_at_close:
+            step._loop = self._account.rewinder.loop
         if self._prefetch is not None:
             step._check_cursor = None if self._look_ahead is None else self._look_ahead.check
             if self._look_ahead is None or self._look_ahead.is_safe:

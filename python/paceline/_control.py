@@ -12,6 +12,7 @@ from typing import Any, Literal
 from paceline import _convert, _unsaved
 from paceline._convert import JobPath
 from paceline._errors import Error, InvalidArgument
+from paceline._loop_ends import note_own_rollback
 
 ModeOrBound = str | int  # "lockstep", "async", "auto", "auto:2-6" or a bound.
 Report = dict[str, Any]
@@ -100,7 +101,9 @@ def restore(
     If some have ended, whose own batches it would undo, and others run, it needs `undo_ended`.
     """
     more = {"undo-ended": undo_ended}
-    return _run("restore", job, os.fspath(path), replace=replace, timeout=timeout, **more)
+    report = _run("restore", job, os.fspath(path), replace=replace, timeout=timeout, **more)
+    note_own_rollback(_convert.job_path(job))
+    return report
 
 
 def admit(

@@ -1,7 +1,6 @@
 """Takes a loop's batches back with the job, when that is rolled back."""
 
 from array import array
-from bisect import bisect_right
 from collections.abc import Iterable, Iterator
 from itertools import islice
 from typing import Any
@@ -17,7 +16,9 @@ class Rewinder:
     def __init__(self, bookmark: Bookmark, batches: Iterable[Any]) -> None:
         self._bookmark = bookmark
         self._may_index = may_index(batches)
-        self._rollback, self._trained_below = bookmark.position()
+        self.loop = bookmark.note_loop()
+        self._rollback, saved = bookmark.position()
+        self._trained_below = bookmark.history.pushed or saved  # It begins after pending steps too.
         self.is_lost = bookmark.was_moved()  # The batches were chosen by a cursor that is undone.
         self.used = 0
         self._clocks, self._counts = array("q", [self._trained_below]), array("q", [0])
@@ -35,16 +36,19 @@ class Rewinder:
 
     def rewind(self, batches: Iterable[Any]) -> Iterator[Any] | None:
         """The batches from the checkpoint's position on, or None to go on as before."""
-        self._rollback, trained_below = self._bookmark.position()
+        self._rollback = self._bookmark.position().rollback
+        trained_below = self._bookmark.history.base
         self._bookmark.note_followed(self._rollback)
         if trained_below == self._trained_below and not self.is_lost:
             return None
         self._trained_below = trained_below
         sequence = batches if can_index(batches) else None
         # A step that the loop's body began itself belongs to the batch in hand.
-        place = max(bisect_right(self._clocks, trained_below) - 1, 0)
+        place = self._bookmark.history.last_kept(self._clocks) or 0
         is_exact = sequence is not None and self._clocks[place] == trained_below
         self.is_lost |= self._bookmark.is_used and not is_exact
+        if self.is_lost or sequence is None:
+            self._bookmark.ends.note_known(self._rollback)
         if self.is_lost:
             raise RolledBack(
                 "the job was rolled back to a place in the data that this loop cannot return to: "
@@ -57,6 +61,7 @@ class Rewinder:
                 "in a stream, catch this error and ask the same iterator again"
             )
         self.used = self._counts[place]
+        self._bookmark.ends.take_back(self.loop, self._clocks[place] if place else 0)
         return islice(sequence, self.used, None)
 
 

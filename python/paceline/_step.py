@@ -70,6 +70,7 @@ class Step:
         clock, bound = ctypes.c_int64(), ctypes.c_int64()
         _native.call("step_info", handle.pointer, ctypes.byref(clock), ctypes.byref(bound))
         self.clock = clock.value
+        bookmark.note_begin(self.clock)
         self.mode, self.bound = mode_and_bound(bound.value)
         self._ticket = Ticket(catalog.connection, _native.Handle())
         self._was_interrupted = False  # Its latest wait has failed, or its `for` was left.
@@ -77,6 +78,7 @@ class Step:
         # As pushed. A repeat takes its dropped step's, since the loader has moved on by then.
         self._cursor: bytes | None = None
         self._check_cursor: Callable[[bytes], None] | None = None
+        self._loop: int | None = None  # Its number, if it is over the script's own batches.
 
     @property
     def ticket(self) -> Ticket | None:
@@ -198,7 +200,7 @@ class Step:
                 self._ticket._handle.create("step_push_tuned", *arguments)
         if cursor is not None:
             self._cursor = cursor
-            self._bookmark.note_push(cursor)
+        self._bookmark.note_push(self.clock, cursor, self._loop)
         return self._ticket
 
     def _extend(self, items: int, timeout: float | None) -> None:

@@ -19,7 +19,7 @@ from paceline._bookmark import Bookmark
 from paceline._declare import Reduce as Reduce
 from paceline._declare import Rows, TableInfo, declare, describe_table, list_tables
 from paceline._ended_passes import EndedPasses
-from paceline._errors import InvalidArgument
+from paceline._errors import InvalidArgument, Replaced
 from paceline._files.delta import DeltaSource
 from paceline._files.feed import FileFeed
 from paceline._files.folder import Folder
@@ -52,7 +52,7 @@ class Worker:
             "connect", os.fsencode(job), encoded, group, _convert.seconds(timeout)
         )
         self._catalog = Catalog("worker_table", self._handle)
-        self._bookmark = Bookmark(self._handle)
+        self._bookmark = Bookmark(self._handle, job)
         self._ended_passes = EndedPasses(self._bookmark)
         self._accounts = LeftAccounts(self._bookmark)
         # Set inside the adapter's epochs(), which knows a restart from a new run.
@@ -397,17 +397,23 @@ class Worker:
     @property
     def rolled_back_at(self) -> int:
         """The version of the job's latest rollback, or 0. Each one also takes `cursor` back."""
-        return self._bookmark.position().rollback
+        return self._bookmark.read_rollback()
 
     def close(self, timeout: float | None = None) -> None:
         """Waits for every step, then releases the clock.
 
-        Raises StepDropped for a drop that was neither seen on its ticket nor handed out again.
+        Raises StepDropped for a drop that was neither seen on its ticket nor handed out again,
+        and RolledBack if a rollback has undone batches of a loop that was over.
         """
+        self._bookmark.position()
+        if self._bookmark.ends.is_any_undone():  # So it seems while any rollback is under way.
+            with contextlib.suppress(InvalidArgument, Replaced):
+                self.tables(timeout=timeout)
         _native.call("worker_close", self._handle.pointer, _convert.seconds(timeout))
         _loans.collect()
         _unsaved.settle(self, timeout)
         self._raise_refusal()
+        self._bookmark.ends.require_none_undone(self._bookmark.position().rollback)
 
     def _raise_refusal(self) -> None:
         refusal, self._refusal = self._refusal, None

@@ -89,7 +89,7 @@ class Source:
             timeout=plan.timeout,
         )
         if isinstance(self._loop, BatchLoop):
-            self._loop.limit = plan.limit
+            self._loop.limit, self._loop.is_checked_at_close = plan.limit, False
 
     @property
     def has_repeated(self) -> bool:

@@ -50,7 +50,7 @@ class Rollbacks:
         position = self.worker._bookmark.position()
         if position.rollback <= self._records.since:
             return
-        if max(position.trained_below, 0) < self._trained_below:
+        if self.worker._bookmark.history.is_any_undone([self._trained_below], since=0):
             raise self._records.rolled_back("the end of this script's last loop")
         if not self._is_in_job():
             raise self._records.rolled_back(self._last)
