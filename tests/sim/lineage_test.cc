@@ -1,5 +1,6 @@
 // Telling a job's history from one that it has given up.
 #include "core/protocol/client/seen_history.h"
+#include "core/protocol/ledger/fence.h"
 #include "core/protocol/ledger/rules.h"
 #include "sim/story.h"
 
@@ -20,8 +21,8 @@ pb::View ViewOf(uint64_t generation, Version version,
   return view;
 }
 
-SeenHistory AtVersion50() {
-  SeenHistory seen;
+SeenHistory AtVersion50(bool may_return = false) {
+  SeenHistory seen(may_return);
   EXPECT_TRUE(seen.Admit(ViewOf(1, 5, {{1, 100}})));
   EXPECT_TRUE(seen.Admit(ViewOf(2, 50, {{1, 100}, {20, 200}})));
   return seen;
@@ -50,6 +51,27 @@ TEST(SeenHistory, TheStuckCoordinatorOfALostHistoryIsOnlyIgnored) {
   stuck.set_waiting_for("etcd does not answer");
   EXPECT_FALSE(seen.Admit(stuck));
   EXPECT_EQ(seen.refusal(), "");
+}
+
+TEST(SeenHistory, AReadCountsAsAViewDoes) {
+  SeenHistory seen = AtVersion50();
+  seen.NoteRead(SeenAt(60, seen.terms()));
+  EXPECT_TRUE(seen.Admit(ViewOf(2, 55, {{20, 200}})));
+  EXPECT_EQ(seen.version(), 60);
+  EXPECT_TRUE(SeenHistory(seen).Admit(ViewOf(3, 61, {{20, 200}, {61, 300}})));
+  EXPECT_FALSE(seen.Admit(ViewOf(3, 58, {{20, 200}, {58, 300}})));
+  EXPECT_THAT(seen.refusal(), testing::HasSubstr("has seen version 60"));
+}
+
+TEST(SeenHistory, OnlyAReaderGoesOnOnceTheLostStepsAreBack) {
+  for (const bool may_return : {false, true}) {
+    SeenHistory seen = AtVersion50(may_return);
+    EXPECT_FALSE(seen.Admit(ViewOf(2, 11, {{11, 201}})));
+    EXPECT_FALSE(seen.Admit(ViewOf(2, 52, {{20, 200}})));     // It was on its way.
+    EXPECT_FALSE(seen.Admit(ViewOf(99, 900, {{800, 400}})));  // It cannot tell.
+    EXPECT_EQ(seen.Admit(ViewOf(3, 51, {{20, 200}, {51, 300}})), may_return);
+    EXPECT_EQ(seen.refusal().empty(), may_return);
+  }
 }
 
 // A copy of a job, as far as its lineage goes.

@@ -11,7 +11,6 @@ Cause: src/core/protocol/coordinator/outsiders.cc now tells a client at once, wh
   may still lose. SeenHistory's refusal is final, and follower.cc keeps its refused Tracker.
 """
 
-# Open: broken promise.
 import sys
 from pathlib import Path
 

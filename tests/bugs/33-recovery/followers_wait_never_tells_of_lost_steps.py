@@ -9,7 +9,6 @@ Promise: C30 (a client that saw abandoned steps gets `the job has lost steps`)
 Cause: src/client/serving/follower.cc, State::Wait, throws `refusal_` only while it has no model.
 """
 
-# Open: hang.
 import sys
 from pathlib import Path
 

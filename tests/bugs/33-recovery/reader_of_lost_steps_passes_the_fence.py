@@ -10,7 +10,6 @@ Cause: src/core/protocol/client/seen_history.cc. Only views move SeenHistory on,
   does not, so FencedHost names a version that both histories share.
 """
 
-# Open: wrong answer.
 import sys
 import time
 from pathlib import Path

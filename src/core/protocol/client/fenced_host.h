@@ -2,6 +2,7 @@
 
 #include "core/protocol/client/seen_history.h"
 #include "core/protocol/host.h"
+#include "core/protocol/ledger/fence.h"
 
 namespace paceline {
 
@@ -25,8 +26,7 @@ class FencedHost final : public Host {
  private:
   Message Marked(Message message) const {
     if (seen_.terms().empty()) return message;
-    message.envelope.mutable_seen()->set_version(seen_.version());
-    message.envelope.mutable_seen()->set_term(seen_.terms().rbegin()->id());
+    *message.envelope.mutable_seen() = SeenAt(seen_.version(), seen_.terms());
     return message;
   }
 

@@ -1,5 +1,7 @@
 #include "core/protocol/client/known_tables.h"
 
+#include <algorithm>
+
 #include "core/protocol/ledger/tables.h"
 
 namespace paceline {
@@ -37,6 +39,12 @@ uint32_t KnownTables::NumberOf(TableId table) const {
   const pb::TableRecord* record = RecordOf(table);
   if (record == nullptr) throw InvalidArgument("a table of this step has just been dropped");
   return record->number();
+}
+
+Version KnownTables::DeclaredAt(TableId table) const {
+  const pb::TableRecord* record = RecordOf(table);
+  // The first rules kept no versions.
+  return record == nullptr ? 0 : std::max<Version>(record->declared_version(), 1);
 }
 
 bool KnownTables::DroppedAfter(TableId table, Version seen) const {

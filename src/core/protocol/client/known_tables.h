@@ -20,6 +20,9 @@ class KnownTables {
   uint32_t NumberOf(TableId table) const;
   // Null if the table is not in the catalog.
   const pb::TableRecord* RecordOf(TableId table) const;
+  // With its name, a table's identity: one that is declared again, or that a checkpoint brings, has
+  // a later version. 0 if it is not in the catalog.
+  Version DeclaredAt(TableId table) const;
   // Whether a table of this name has been dropped since this client saw that version.
   bool DroppedAfter(TableId table, Version seen) const;
 

@@ -5,9 +5,19 @@
 #include <algorithm>
 
 namespace paceline {
+namespace {
+
+// A coordinator of that very term only lingers: one that brings it back begins another.
+bool ProvesReturn(const pb::View& view, Version version, const Terms& terms) {
+  const pb::Term* term = TermAt(&view.ledger().terms(), version);
+  return !view.unconfirmed() && view.ledger().version() >= version && term != nullptr &&
+         term->id() == terms.rbegin()->id() && term != &*view.ledger().terms().rbegin();
+}
+
+}  // namespace
 
 bool SeenHistory::Admit(const pb::View& view) {
-  if (!refusal_.empty()) return false;
+  if (!refusal_.empty() && !may_return_) return false;
   const pb::LedgerView& ledger = view.ledger();
   if (DifferAt(std::min(version_, ledger.version()), ledger.terms(), terms_)) {
     // The coordinator of a history that was given up may linger, though it cannot commit.
@@ -15,13 +25,16 @@ bool SeenHistory::Admit(const pb::View& view) {
     refusal_ = fmt::format(
         "the job has lost steps: this process has seen version {}, and the job has gone on from an "
         "earlier one, as after its disks were put back or `paceline go-on`. Restart this process "
-        "to "
-        "work with the job as it is now",
+        "to work with the job as it is now",
         version_);
+    ++refused_views_;
     return false;
   }
-  if (ledger.version() > version_) {
-    version_ = ledger.version();
+  if (!refusal_.empty() && !ProvesReturn(view, version_, terms_)) return false;
+  refusal_.clear();
+  if (ledger.version() > viewed_) {
+    viewed_ = ledger.version();
+    version_ = std::max(version_, viewed_);
     generation_ = view.generation();
     ExtendTerms(ledger.terms(), terms_);
   }

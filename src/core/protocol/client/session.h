@@ -80,6 +80,7 @@ class Session {
   uint32_t TableNumber(TableId table) const { return tables_.NumberOf(table); }
   // With its rates. Null if the table is not in the catalog.
   const pb::TableRecord* RecordOf(TableId table) const { return tables_.RecordOf(table); }
+  Version DeclaredAt(TableId table) const { return tables_.DeclaredAt(table); }
   bool DroppedAfter(TableId table, Version seen) const { return tables_.DroppedAfter(table, seen); }
   // False from when its connection to the active one breaks, until a coordinator answers again.
   bool HasCoordinator() const { return viewed_.has_value(); }
@@ -87,8 +88,10 @@ class Session {
   bool HasViewLease() const { return leased_ >= host_.Now() - kViewLease; }
   // One sentence for a timeout's message, naming the shard or the workers at fault.
   std::string WaitingFor() const;
-  // Empty unless the job has lost what this client has seen. The client then falls silent.
+  // Empty unless the job has lost what this client has seen. A worker then falls silent for good.
+  // Any other client only asks whether that has come back.
   const std::string& refusal() const { return seen_.refusal(); }
+  uint64_t refused_views() const { return seen_.refused_views(); }
 
  private:
   struct Aggregator {

@@ -7,6 +7,14 @@
 
 namespace paceline {
 
+// `terms` must not be empty, and must end with that version's.
+inline pb::Seen SeenAt(Version version, const Terms& terms) {
+  pb::Seen seen;
+  seen.set_version(version);
+  seen.set_term(terms.rbegin()->id());
+  return seen;
+}
+
 // Also true if it has seen a term that these have yet to reach. False if they cannot tell.
 inline bool IsOffHistory(const pb::Seen& seen, const Terms& terms) {
   const pb::Term* term = TermAt(&terms, seen.version());

@@ -7,6 +7,7 @@
 #include "core/base/check.h"
 #include "core/model/rounding.h"
 #include "core/protocol/ledger/archive_rows.h"
+#include "core/protocol/ledger/fence.h"
 #include "core/protocol/ledger/pins.h"
 
 namespace paceline {
@@ -128,6 +129,7 @@ void ServedShard::Change(const Ledger& ledger, size_t bytes, std::function<void(
   for (const Ledger::Member member : ledger.live()) {
     clocks.next_clocks.emplace_back(member.id, ledger.record(member).next_clock());
   }
+  if (!state.terms().empty()) clocks.history = SeenAt(state.version(), state.terms());
   clocks.ledger_digest = ledger.digest();
   clocks.tables_changed = state.pins().tables_changed();
   for (const pb::Pin& pin : state.pins().pins()) clocks.pins.push_back(WithoutHolds(pin));
@@ -300,6 +302,7 @@ Message ServedShard::Answer(const Message& request) const {
       DescribePin(pinned.emplace(read.pinned()), reply);
     } else {
       DescribePresent(read, reply);
+      if (clocks_.history) *message.envelope.mutable_seen() = *clocks_.history;
     }
     if (clocks_.restoring && !clocks_.replacing) throw InvalidArgument(kHalfRestored);
     if (!pinned) RequireWhole(request.payload);

@@ -112,6 +112,7 @@ class ServedShard {
     std::vector<pb::Pin> pins;               // Without their holds.
     Version tables_changed = 0;
     uint64_t ledger_digest = 0;
+    std::optional<pb::Seen> history;  // None before the ledger listed its terms.
   };
 
   struct Postponed {
