@@ -11,7 +11,6 @@ Cause: python/paceline/torch/serving/following.py:Follower.staleness is of the n
   fetched, and not of `_in_calls`.
 """
 
-# Open: wrong answer.
 import threading
 import time
 

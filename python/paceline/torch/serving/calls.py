@@ -85,6 +85,10 @@ class Calls:
         """This thread's."""
         return self._by_thread.get(threading.get_ident())
 
+    def has_open_block(self) -> bool:
+        """Whether any thread's call would now be a guest."""
+        return any(call.takes_guests for call in list(self._by_thread.values()))
+
     def _call(self, module: nn.Module, method: Any, /, *args: Any, **kwargs: Any) -> Any:
         """As block(), but that Ctrl-C cannot come between the call's end and the pop()."""
         thread = self._idle_thread()

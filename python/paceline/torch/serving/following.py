@@ -6,6 +6,7 @@ import time
 import weakref
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 
 from torch import Tensor, nn
 
@@ -22,6 +23,12 @@ from paceline.torch.tables.table import Table
 _SECONDS_BETWEEN_LOOKS = 0.25
 
 
+@dataclass
+class _Version:
+    weights: paceline.Model
+    fresh_at: float  # It holds all that was acknowledged by then.
+
+
 class _LastGood:
     """The newest version that still holds the model.
 
@@ -31,38 +38,39 @@ class _LastGood:
     def __init__(self, follower: paceline.Follower, watch: Watch) -> None:
         self.follower, self._watch, self._lock = follower, watch, threading.Lock()
         self.fault: InvalidArgument | None = None  # Of the newest version.
-        self.fresh_at = time.monotonic() - follower.staleness
-        self._weights: paceline.Model | None = None
+        self._version: _Version | None = None
         self._judged = 0  # A serial, since a rebuilt job uses its versions again.
         threading.Thread(target=_keep_moving, args=[weakref.ref(self)], daemon=True).start()
 
-    def get(self) -> paceline.Model:
+    def get(self) -> _Version:
         with self._lock:
+            fresh_at = time.monotonic() - self.follower.staleness  # So of any later version too.
             latest = self.follower.latest()
             if latest.serial != self._judged:
-                self._judge(latest)
-            assert self._weights is not None
-            return self._weights
+                self._judge(latest, fresh_at)
+            assert self._version is not None
+            if self.fault is None:
+                self._version.fresh_at = fresh_at
+            return self._version
 
     def close(self) -> None:
         with self._lock:
             self.follower.close()
-            self._weights = None
+            self._version = None
 
-    def _judge(self, latest: paceline.Model) -> None:
+    def _judge(self, latest: paceline.Model, fresh_at: float) -> None:
         try:
             self._watch.require_same_tables(latest)
             self._watch.require_same_model(latest)
         except InvalidArgument as error:
-            if self._weights is None:
+            if self._version is None:
                 raise
             if self.fault is None:
                 note = "the follower stays at version %d: %s"
-                logging.getLogger("paceline").warning(note, self._weights.version, error)
+                logging.getLogger("paceline").warning(note, self._version.weights.version, error)
             self.fault = InvalidArgument(str(error))  # A traceback would hold on to the version.
         else:
-            self._weights, self.fault = latest, None
-            self.fresh_at = time.monotonic() - self.follower.staleness
+            self._version, self.fault = _Version(latest, fresh_at), None
         self._judged = latest.serial
 
 
@@ -81,8 +89,8 @@ class Follower(Served):
         self.version = -1  # Of the latest call.
         self._loaded = 0
         self._good = _LastGood(follower, watch)
-        self._in_calls: paceline.Model | None = None  # While any thread uses it.
-        super().__init__(model, watch, self._good.get().tables())
+        self._in_calls: _Version | None = None  # While any thread uses it.
+        super().__init__(model, watch, self._good.get().weights.tables())
         self._parts_with_rows = {
             id(it) for it in parts_of(self._model) if Table in map(type, it.parameters())
         }
@@ -92,9 +100,10 @@ class Follower(Served):
     @property
     def staleness(self) -> float:
         """The next call holds all that was acknowledged this many seconds ago."""
-        good = self._good
-        good.get()
-        return time.monotonic() - good.fresh_at if good.fault else good.follower.staleness
+        newest, held = self._good.get(), self._in_calls
+        return (
+            time.monotonic() - (held if held and self._calls.has_open_block() else newest).fresh_at
+        )
 
     def refresh(self, timeout: float | None = None) -> None:
         """Waits until calls hold all that was acknowledged before now.
@@ -141,15 +150,15 @@ class Follower(Served):
                 "only a call of the whole model reads one version by itself. Use its parts in "
                 "`with follower.snapshot():`"
             )
-        return self._in_calls
+        return self._in_calls.weights
 
     def _begin_call(self, _: object, is_alone: bool) -> bool:
-        if (latest := self._good.get()).serial != self._loaded:
+        if (latest := self._good.get()).weights.serial != self._loaded:
             if not is_alone:  # The parameters are overwritten in place.
                 return False
             self._loaded = 0
-            self._weights.load(latest)
-            self.version, self._loaded = latest.version, latest.serial
+            self._weights.load(latest.weights)
+            self.version, self._loaded = latest.weights.version, latest.weights.serial
         self._in_calls = self._in_calls or latest
         return True
 
