@@ -34,6 +34,7 @@ std::vector<std::optional<ListedRows>> RowListing::Next(Deadline deadline) {
     const std::optional<pb::ReadReply>& reply = result.replies[shard];
     if (!reply) continue;
     minimum_ = reply->minimum();
+    if (reply->has_bound()) bound_ = reply->bound();
     const pb::ListPage& page = pages[shard].emplace(DecodeListedRows(result.answers[shard])).page;
     if (!page.has_next()) continue;
     *query_.mutable_from() = page.next();

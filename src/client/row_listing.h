@@ -19,6 +19,7 @@ class RowListing {
   bool done() const { return !read_; }
   // The job's minimum clock at that version, once a page has come.
   Clock minimum() const { return minimum_; }
+  int64_t bound() const { return bound_; }  // Of that clock.
   // Each shard's next page, if it has one. The pages after those are on their way when it returns.
   // Throws SnapshotLost if no replica has both of the versions.
   std::vector<std::optional<ListedRows>> Next(Deadline deadline);
@@ -30,6 +31,7 @@ class RowListing {
   pb::ListQuery query_;
   Version pinned_;
   Clock minimum_ = 0;
+  int64_t bound_ = kAsync;
   std::optional<uint64_t> read_;
 };
 

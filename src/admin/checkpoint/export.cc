@@ -6,6 +6,7 @@
 #include "admin/checkpoint/averaged_weights.h"
 #include "admin/checkpoint/export_access.h"
 #include "admin/checkpoint/take.h"
+#include "core/protocol/ledger/schedule.h"
 #include "paceline/errors.h"
 
 namespace paceline {
@@ -26,7 +27,8 @@ ExportSource SourceOf(const Checkpoint& checkpoint, bool averaged) {
           std::move(whole),
           std::bind_front(&AveragedWeights::ForEachSection, AveragedWeights(checkpoint, averaged)),
           checkpoint.ledger().minimum(),
-          std::move(rates)};
+          std::move(rates),
+          BoundAt(checkpoint.ledger().schedule(), checkpoint.next_clock()).value_or(kAsync)};
 }
 
 // `use` calls its argument with the source, which need not outlive that call.
@@ -77,7 +79,7 @@ Exported ExportAgain(const ExportChain& chain, const fs::path& file, const Since
   return Export(file, since, [&](const auto& write) {
     return write({head.mark.version, head.clock, head.catalog,
                   [&](const VisitSection& visit) { chain.ForEachSection(visit); }, head.min_clock,
-                  head.rates});
+                  head.rates, head.bound});
   });
 }
 

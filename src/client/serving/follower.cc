@@ -56,12 +56,16 @@ class Follower::State {
   Model Wait(Deadline deadline) {
     std::unique_lock lock(mutex_);
     const Time asked = wanted_at_ = Now();
+    // The job may have got its steps back, so an earlier refusal counts only at the deadline.
+    const uint64_t refused_views = tracker_->RefusedViews();
     changed_.notify_all();
     while (!changed_.wait_until(lock,
                                 std::min(deadline.value_or(Time::max()), Now() + kInterruptPeriod),
                                 [&] { return fresh_at_ >= asked; })) {
       if (!latest_ && refusal_) std::rethrow_exception(refusal_);
+      tracker_->ThrowIfRefused(refused_views);
       if (deadline && Now() >= *deadline) {
+        tracker_->ThrowIfRefused(0);
         throw Unavailable(
             "timed out waiting for the job's newest version: " + tracker_->Obstacle() +
             (trouble_.empty() ? "" : "; the last try ended with: " + trouble_));

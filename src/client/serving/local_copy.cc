@@ -58,7 +58,7 @@ void LocalCopy::Write(uint32_t shard, const Section& section) {
   }
 }
 
-Model LocalCopy::Publish(uint64_t version, int64_t clock, int64_t min_clock, Catalog catalog,
+Model LocalCopy::Publish(uint64_t version, ServedClocks clocks, Catalog catalog,
                          LearningRates rates) {
   for (Part& part : parts_) {
     const std::scoped_lock lock(part.mutex);
@@ -69,8 +69,8 @@ Model LocalCopy::Publish(uint64_t version, int64_t clock, int64_t min_clock, Cat
     part.shard.Apply({}, {.clock = part.clock});
     part.shard.Pin(version);
   }
-  const auto state = std::make_shared<const Model::State>(Model::State{
-      shared_from_this(), version, clock, min_clock, std::move(catalog), std::move(rates)});
+  const auto state = std::make_shared<const Model::State>(
+      Model::State{shared_from_this(), version, clocks, std::move(catalog), std::move(rates)});
   published_[version] = state;
   return Model(state);
 }

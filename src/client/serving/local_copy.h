@@ -15,6 +15,13 @@
 
 namespace paceline {
 
+// What the reads of a version report.
+struct ServedClocks {
+  int64_t clock = 0;
+  int64_t minimum = 0;
+  int64_t bound = 0;
+};
+
 // A job's weights in this process, in shards as on the servers. Readers see only versions that have
 // been published, so one thread can write the next one at leisure.
 class LocalCopy : public std::enable_shared_from_this<LocalCopy> {
@@ -28,8 +35,7 @@ class LocalCopy : public std::enable_shared_from_this<LocalCopy> {
   void StartPage(uint32_t shard, const pb::ListPage& page, const Catalog& catalog);
   void Write(uint32_t shard, const Section& section);
   // Makes a version of what has been written, and drops the tables that are not in `catalog`.
-  Model Publish(uint64_t version, int64_t clock, int64_t min_clock, Catalog catalog,
-                LearningRates rates);
+  Model Publish(uint64_t version, ServedClocks clocks, Catalog catalog, LearningRates rates);
   // Of the versions that nobody holds any more.
   void FreeUnused();
 
@@ -56,8 +62,7 @@ class LocalCopy : public std::enable_shared_from_this<LocalCopy> {
 struct Model::State {
   std::shared_ptr<const LocalCopy> copy;
   uint64_t version = 0;
-  int64_t clock = 0;
-  int64_t min_clock = 0;
+  ServedClocks clocks;
   Catalog catalog;
   LearningRates rates;
   uint64_t serial = ++made;

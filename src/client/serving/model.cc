@@ -51,9 +51,9 @@ Read Model::read(const std::vector<Query>& queries) const {
       queries, [&](const Table& table) -> auto& { return Find(state_->catalog, table); });
   std::vector<Bytes> values = state_->copy->Read(tables, state_->version);
   const auto read = std::make_shared<Read::State>(
-      Read::State{.clock = state_->clock,
-                  .bound = kAsync,
-                  .freshness = {.version = state_->version, .minimum = state_->min_clock}});
+      Read::State{.clock = state_->clocks.clock,
+                  .bound = state_->clocks.bound,
+                  .freshness = {.version = state_->version, .minimum = state_->clocks.minimum}});
   for (size_t i = 0; i < tables.size(); ++i) {
     read->values[TableIdOf(tables[i].spec->name())] = std::move(values[i]);
   }
@@ -73,7 +73,8 @@ Model load_export(const std::vector<std::string>& paths) {
   for (const auto& [id, spec] : head.catalog) page.add_begun(id);
   copy->StartPage(0, page, head.catalog);
   chain.ForEachSection([&](const Section& section) { copy->Write(0, section); });
-  return copy->Publish(head.mark.version, head.clock, head.min_clock, head.catalog, head.rates);
+  return copy->Publish(head.mark.version, {head.clock, head.min_clock, head.bound}, head.catalog,
+                       head.rates);
 }
 
 }  // namespace paceline

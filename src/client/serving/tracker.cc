@@ -32,6 +32,17 @@ Tracker::~Tracker() {
   }
 }
 
+uint64_t Tracker::RefusedViews() const {
+  return observer_->driver.With([](const Session& session) { return session.refused_views(); });
+}
+
+void Tracker::ThrowIfRefused(uint64_t views) const {
+  observer_->driver.With([&](const Session& session) {
+    if (!session.refusal().empty() && session.refused_views() > views)
+      throw Error(session.refusal());
+  });
+}
+
 Version Tracker::NeededVersion() {
   observer_->driver.Barrier(DeadlineAfter(kPatience));
   return observer_->driver.With(
@@ -69,9 +80,9 @@ std::optional<Model> Tracker::Advance(Version needed, Duration max_age) {
   if (copy_->averaged()) RequireAverage(*catalog);
   // A fetch that was cut short has left rows that an older version's changes would not overwrite.
   if (std::exchange(begun_, version) > version) held_tables_.clear();
-  Clock minimum = 0;
+  ServedClocks clocks;
   try {
-    minimum = Fetch(*catalog, snapshot->base_version, version);
+    clocks = Fetch(*catalog, snapshot->base_version, version);
   } catch (const SnapshotLost&) {
     held_ = nullptr;
     throw;
@@ -83,7 +94,7 @@ std::optional<Model> Tracker::Advance(Version needed, Duration max_age) {
   spent_ = std::exchange(held_, std::move(snapshot));
   if (spent_) spent_->base_after = held_->hold;
   first_rest_due_ = !spent_;
-  return copy_->Publish(version, minimum, minimum, *std::move(catalog), std::move(rates));
+  return copy_->Publish(version, clocks, *std::move(catalog), std::move(rates));
 }
 
 void Tracker::Tidy() {
@@ -92,7 +103,7 @@ void Tracker::Tidy() {
   copy_->FreeUnused();
 }
 
-Clock Tracker::Fetch(const Catalog& catalog, Version since, Version version) {
+ServedClocks Tracker::Fetch(const Catalog& catalog, Version since, Version version) {
   pb::ListQuery query;
   query.set_since(since);
   query.set_averaged(copy_->averaged());
@@ -111,7 +122,7 @@ Clock Tracker::Fetch(const Catalog& catalog, Version since, Version version) {
       for (const Section& section : DecodeSlice(listed->slice)) copy_->Write(shard, section);
     });
   }
-  return listing.minimum();
+  return {listing.minimum(), listing.minimum(), listing.bound()};
 }
 
 }  // namespace paceline

@@ -28,11 +28,14 @@ class Tracker {
   void Log(std::string_view text) { observer_->driver.Log(text); }
   // Any thread may ask.
   std::string Obstacle() const { return observer_->driver.Obstacle(); }
+  // Likewise. How many views have shown that the job lacks steps which this has seen.
+  uint64_t RefusedViews() const;
+  // Throws if that is so now, and more than so many views have shown it.
+  void ThrowIfRefused(uint64_t views) const;
 
  private:
   std::optional<Catalog> CatalogAt(Version version, LearningRates& rates);
-  // Returns the minimum clock.
-  Clock Fetch(const Catalog& catalog, Version since, Version version);
+  ServedClocks Fetch(const Catalog& catalog, Version since, Version version);
 
   std::shared_ptr<Observer::State> observer_;
   std::set<TableId> wanted_;

@@ -18,6 +18,7 @@ constexpr std::string_view kDescription = "paceline.table.";
 constexpr std::string_view kSpec = "paceline.spec.";
 // Release 0.2.0 neither writes these nor minds them, so the format is still that release's.
 constexpr const char* kMinClock = "paceline.min_clock";
+constexpr const char* kBound = "paceline.bound";
 constexpr std::string_view kRate = "paceline.lr.";
 constexpr const char* kMetadataChecksum = "paceline.metadata.checksum";
 
@@ -118,7 +119,8 @@ Metadata EncodeExportHead(const ExportHead& head) {
   Metadata metadata = {{"format", "pt"},
                        {"paceline.format", std::to_string(kFormat)},
                        {"paceline.clock", std::to_string(head.clock)},
-                       {kMinClock, std::to_string(head.min_clock)}};
+                       {kMinClock, std::to_string(head.min_clock)},
+                       {kBound, std::to_string(head.bound)}};
   AddMark("paceline.", head.mark, metadata);
   if (head.since) AddMark("paceline.since.", *head.since, metadata);
   for (const auto& [table, spec] : head.catalog) {
@@ -150,6 +152,7 @@ ExportHead DecodeExportHead(const Metadata& metadata) {
   ExportHead head{.mark = mark("paceline."),
                   .clock = IntegerOf<int64_t>(Entry(metadata, "paceline.clock"))};
   if (metadata.contains(kMinClock)) head.min_clock = IntegerOf<int64_t>(metadata.at(kMinClock));
+  if (metadata.contains(kBound)) head.bound = IntegerOf<int64_t>(metadata.at(kBound));
   if (metadata.contains("paceline.since.version")) head.since = mark("paceline.since.");
   for (const auto& [key, text] : metadata) {
     if (!key.starts_with(kDescription)) continue;

@@ -37,6 +37,7 @@ struct ExportHead {
   Catalog catalog;           // Every table, changed or not.
   int64_t min_clock = 0;     // The job's minimum. Release 0.3.0 did not record it.
   LearningRates rates = {};  // Likewise.
+  int64_t bound = -1;        // Of `clock`. -1 in async, and before release 0.9.0.
 };
 
 using Metadata = std::map<std::string, std::string>;

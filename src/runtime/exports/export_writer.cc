@@ -45,8 +45,8 @@ void ForEachWeights(const ExportSource& source, const VisitSection& visit) {
 class ExportWriter {
  public:
   ExportWriter(const ExportSource& source, const ExportChain* earlier)
-      : source_(source), head_{{source.version, 0}, {},          source.clock, source.catalog,
-                               source.min_clock,    source.rates} {
+      : source_(source), head_{{source.version, 0}, {},           source.clock, source.catalog,
+                               source.min_clock,    source.rates, source.bound} {
     for (auto& [id, table] : head_.catalog) table.clear_blocks();
     if (earlier == nullptr) return;
     uint64_t checksum = 0;

@@ -13,6 +13,7 @@ struct ExportSource {
   VisitVersion for_each_section;
   int64_t min_clock = 0;
   LearningRates rates = {};
+  int64_t bound = -1;
 };
 
 struct Exported {

@@ -10,7 +10,6 @@ Promise: P4, docs/promises.md, "Each read reports the mode and bound of its cloc
 Cause: src/client/serving/model.cc, Model::read sets `.bound = kAsync`, though it gives a clock.
 """
 
-# Open: wrong answer.
 import tempfile
 
 import paceline
