@@ -24,18 +24,18 @@ void AwaitOpening(Worker::State& worker, pb::Seat seat, Timeout timeout) {
   const bool pauses = seat.number() > 0 && (!timeout || timeout->count() > 0);
   worker.With([&](Membership& membership) {
     membership.Reach(std::move(seat));
-    if (pauses && worker.pauses++ == 0) membership.Pause();
+    if (pauses) worker.Pause(membership);
   });
   const absl::Cleanup go_on = [&] {
     worker.driver.With([&](Session& session) {
-      if (pauses && --worker.pauses == 0) session.membership().Resume();
+      if (pauses) worker.Resume(session.membership());
       session.membership().EndWaitAt(barrier);
     });
   };
   worker.driver.Await("at a barrier", deadline, [&](Session& session) {
     Membership& membership = worker.Usable(session);
     if (membership.TryPass(barrier)) {
-      worker.reader.early().OnPause();
+      worker.epoch.Raise();
       return true;
     }
     ThrowIfAtStandoff(membership);

@@ -49,6 +49,7 @@ void EarlyRows::Prefetch(std::span<const TableKeys> tables, const OpenStep& step
   fetch.used_up.resize(tables.size());
   fetch.read.emplace(driver_, fetch.keys.tables, step.member, step.clock, Sent::kLater);
   driver_.With([&](Session& session) {
+    fetch.epoch = epoch_.At(session.view());
     fetch.cohort = session.membership().CohortOfRead();
     fetch.cohort.set_ahead(true);
     timing_.OnPrefetch(std::chrono::steady_clock::now(), step.clock, step.bound,
@@ -65,15 +66,10 @@ void EarlyRows::OnView(Session& session) {
 }
 
 void EarlyRows::Start(Fetch& fetch, Session& session) {
-  if (fetch.seen || fetch.paused_since) return;
   const pb::LedgerView& view = session.view();
-  fetch.seen = {view.minimum(), view.worker().next_clock(), view.reshaped_at()};
+  if (fetch.seen || fetch.epoch != epoch_.At(view)) return;
+  fetch.seen = {view.minimum(), view.worker().next_clock()};
   fetch.read.value().Send(session, fetch.cohort);
-}
-
-// Whoever has paused, as at a barrier, expects to see what the others did meanwhile.
-void EarlyRows::OnPause() {
-  for (Fetch& fetch : fetches_) fetch.paused_since = true;
 }
 
 void EarlyRows::Forget() {
@@ -118,13 +114,12 @@ Clock EarlyRows::Admit(const OpenStep& step) {
   return saved_below;
 }
 
-// The bound is that of the step that reads: it may have tightened since the rows were fetched. A
-// table that was dropped may be back under the same name.
+// The bound is that of the step that reads: it may have tightened since the rows were fetched.
 bool EarlyRows::MayServe(const Fetch& fetch, const OpenStep& step,
                          const pb::LedgerView& view) const {
-  if (!fetch.seen || fetch.paused_since || view.worker().member() != step.member) return false;
+  if (!fetch.seen || fetch.epoch != epoch_.At(view) || view.worker().member() != step.member)
+    return false;
   const Fetch::Seen& seen = *fetch.seen;
-  if (seen.reshaped_at != view.reshaped_at()) return false;
   if (seen.saved_below < view.worker().next_clock() && !own_keys_.KnowsFrom(seen.saved_below))
     return false;
   return IsWithinBound(seen.minimum, fetch.step.clock, step.clock, step.bound);

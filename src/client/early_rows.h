@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/neighbours/group_read.h"
+#include "client/read_epoch.h"
 #include "core/protocol/client/own_keys.h"
 #include "core/protocol/client/prefetch_timing.h"
 
@@ -16,7 +17,7 @@ namespace paceline {
 // and a row does not serve if a step of the worker's own that pushed to it was acknowledged since.
 class EarlyRows {
  public:
-  explicit EarlyRows(Driver& driver) : driver_(driver) {}
+  EarlyRows(Driver& driver, const ReadEpoch& epoch) : driver_(driver), epoch_(epoch) {}
 
   // `step` is the latest that the worker has begun.
   void Prefetch(std::span<const TableKeys> tables, const OpenStep& step);
@@ -29,24 +30,22 @@ class EarlyRows {
   // What no prefetch supplies is read afresh.
   Read::State Serve(std::span<const TableKeys> tables, const OpenStep& step, Deadline deadline);
 
-  // These two need the driver's lock, and any thread may call them.
+  // It needs the driver's lock, and any thread may call it.
   void OnView(Session& session);
-  void OnPause();
 
  private:
   // The driver's lock guards the list, and a fetch until it has started.
   struct Fetch {
-    OpenStep step;  // In which it was asked for.
+    OpenStep step;          // In which it was asked for.
+    ReadEpoch::Mark epoch;  // Likewise.
     OwnedKeys keys;
     pb::Cohort cohort;
     std::optional<GroupRead> read;
-    bool paused_since = false;
 
     // What the worker had seen when it started, and so what it is sure to hold.
     struct Seen {
       Clock minimum = 0;
       Clock saved_below = 0;
-      Version reshaped_at = 0;
     };
     std::optional<Seen> seen;
 
@@ -83,6 +82,7 @@ class EarlyRows {
   void GiveUp(Predicate is_useless);
 
   Driver& driver_;
+  const ReadEpoch& epoch_;
   std::list<Fetch> fetches_;
   PrefetchTiming timing_;
   bool in_use_ = false;

@@ -175,10 +175,7 @@ std::optional<Step> Worker::next(const Pass& pass, const StepOptions& options) {
 void Worker::pause(Timeout timeout) {
   State& worker = *state_;
   const Deadline deadline = DeadlineAfter(timeout);
-  worker.driver.With([&](Session& session) {
-    worker.reader.early().OnPause();
-    if (worker.pauses++ == 0 && !worker.closing) session.membership().Pause();
-  });
+  worker.driver.With([&](Session& session) { worker.Pause(session.membership()); });
   absl::Cleanup undo = [&] { resume(); };
   worker.AwaitPushes(deadline);
   worker.driver.Await("for a call that timed out to take effect", deadline,
@@ -189,7 +186,7 @@ void Worker::pause(Timeout timeout) {
 void Worker::resume() {
   state_->driver.With([&](Session& session) {
     if (state_->pauses == 0) throw InvalidArgument("the worker is not paused");
-    if (--state_->pauses == 0) session.membership().Resume();
+    state_->Resume(session.membership());
   });
 }
 

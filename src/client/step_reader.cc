@@ -30,18 +30,6 @@ void StepReader::Prefetch(std::span<const TableKeys> tables, const OpenStep& ste
   early_.Prefetch(tables, step);
 }
 
-void StepReader::Forget() {
-  early_.Forget();
-  cache_.Clear();
-}
-
-// A table that was dropped may be back under the same name.
-void StepReader::FollowTables() {
-  const Version reshaped_at =
-      driver_.With([](const Session& session) { return session.view().reshaped_at(); });
-  if (std::exchange(reshaped_at_, reshaped_at) != reshaped_at) cache_.Clear();
-}
-
 void StepReader::NotePush(const OpenStep& step, std::span<const TableRows> updates) {
   cache_.NotePush(step.member, step.clock, updates);
   early_.NotePush(step, updates);
@@ -67,7 +55,9 @@ Read::State StepReader::ServeAfresh(std::span<const TableKeys> tables, const Ope
 
 Read::State StepReader::ReadThroughCache(std::span<const TableKeys> tables, const OpenStep& step,
                                          Deadline deadline) {
-  FollowTables();
+  const ReadEpoch::Mark epoch =
+      driver_.With([&](const Session& session) { return epoch_.At(session.view()); });
+  if (std::exchange(cached_in_, epoch) != epoch) cache_.Clear();
   const RowCache::Reader reader = driver_.With([&](Session& session) {
     return RowCache::Reader{step.member, step.clock, step.bound,
                             session.membership().SavedBelow(step.member),

@@ -14,7 +14,8 @@ bool TrainsAlone(Driver& driver, std::span<const TableKeys> tables);
 // Serves a worker's reads: from its prefetches and its row cache where asked to, else afresh.
 class StepReader {
  public:
-  explicit StepReader(Driver& driver) : driver_(driver), early_(driver) {}
+  StepReader(Driver& driver, const ReadEpoch& epoch)
+      : driver_(driver), epoch_(epoch), early_(driver, epoch) {}
 
   Read::State Serve(std::span<const TableKeys> tables, const OpenStep& step, bool cached,
                     Deadline deadline);
@@ -24,18 +25,16 @@ class StepReader {
   // `step` is the latest that the worker has begun.
   void Prefetch(std::span<const TableKeys> tables, const OpenStep& step);
   EarlyRows& early() { return early_; }
-  // Gives up all that was fetched.
-  void Forget();
   void NotePush(const OpenStep& step, std::span<const TableRows> updates);
 
  private:
-  void FollowTables();
   Read::State ReadThroughCache(std::span<const TableKeys> tables, const OpenStep& step,
                                Deadline deadline);
 
   Driver& driver_;
+  const ReadEpoch& epoch_;
   RowCache cache_;
-  Version reshaped_at_ = 0;
+  ReadEpoch::Mark cached_in_;
   EarlyRows early_;
 };
 

@@ -96,9 +96,7 @@ void ThrowIfForgotten(const StepFate& fate) {
 }
 
 Worker::State::State(const std::string& job, std::string_view name, const WorkerOptions& options)
-    : driver(job, Role::kWorker, std::string(name), options),
-      reader(driver),
-      job(std::filesystem::absolute(job)) {
+    : driver(job, Role::kWorker, std::string(name), options), job(std::filesystem::absolute(job)) {
   driver.OnView([this](Session& session) {
     SettlePushes();
     reader.early().OnView(session);
@@ -148,6 +146,16 @@ void Worker::State::ThrowIfPaused() const {
   if (pauses == 0) return;
   throw InvalidArgument(fmt::format("worker '{}' is paused, so it can neither begin nor use a step",
                                     driver.config().worker_name));
+}
+
+void Worker::State::Pause(Membership& membership) {
+  epoch.Raise();
+  if (pauses++ == 0 && !closing) membership.Pause();
+}
+
+void Worker::State::Resume(Membership& membership) {
+  epoch.Raise();
+  if (--pauses == 0) membership.Resume();
 }
 
 void Worker::State::StopWaiting() {
@@ -248,7 +256,7 @@ std::shared_ptr<float> Worker::allocate(size_t floats) const {
 std::vector<TableKeys> Worker::State::PlanRead(const std::vector<Query>& queries,
                                                const OpenStep& step) {
   std::vector<TableKeys> tables = Resolve(driver, queries);
-  if (rounding.MarkRead(tables, step)) reader.Forget();
+  if (rounding.MarkRead(tables, step)) epoch.Raise();
   return tables;
 }
 

@@ -55,10 +55,13 @@ struct Worker::State {
   // Tells the user of every step that the refusal cost that member.
   [[noreturn]] void ThrowRefused(MemberId member, const std::string& refusal);
   void ThrowIfPaused() const;
+  void Pause(Membership& membership);
+  void Resume(Membership& membership);
   void SettlePushes();
 
   Driver driver;
-  StepReader reader;
+  ReadEpoch epoch;
+  StepReader reader{driver, epoch};
   TowerReads towers{driver, reader};
   RoundingPolicy rounding{driver};
   const std::string job;

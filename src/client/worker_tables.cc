@@ -1,4 +1,5 @@
 // The part of a worker that declares, lists and overwrites tables.
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <list>
@@ -137,7 +138,7 @@ pb::Outcome Assign(Worker::State& worker, const std::vector<Update>& updates,
   }
   worker.With([](Membership&) {});
   worker.AwaitPushes(deadline);
-  worker.reader.Forget();
+  const absl::Cleanup outdate = [&] { worker.epoch.Raise(); };
   try {
     return AssignRows(worker.driver, rows, deadline, command);
   } catch (const InvalidArgument&) {

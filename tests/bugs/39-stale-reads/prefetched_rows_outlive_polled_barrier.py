@@ -14,7 +14,6 @@ Cause: src/client/loop.cc. Only Worker::pause calls EarlyRows::OnPause. Worker::
   0 does not pause, and Worker::resume does not mark what was prefetched during the pause.
 """
 
-# Open: wrong answer.
 # Variants: --in-pause
 import sys
 import time
