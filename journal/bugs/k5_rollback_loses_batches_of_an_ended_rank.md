@@ -9,6 +9,6 @@ The check is in the round that begins the rollback, so no worker can end in betw
 
 Having the others wait for the ended rank was weighed. They would wait after the damage is done, and for a name that a restart may not have.
 
-**Cost.** Such a rollback needs the option. Workers that have moved to the archive, which are the oldest of those that left, are not seen.
+**Cost.** Such a rollback needs the option. The first version had [five gaps](rollback_undoes_an_ended_worker_in_silence.md).
 
 **Test.** `k5_rollback_loses_batches_of_an_ended_rank.py` in tests/bugs. `tests/python/test_rollback.py` has the option, and the random programs no longer restart such a rank.

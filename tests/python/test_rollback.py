@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+import shutil
 import subprocess
 import threading
 import time
@@ -230,3 +231,71 @@ def test_an_ended_workers_own_batches_are_undone_only_if_that_is_meant(up, tmp_p
     assert cluster.observe("seen", [0, 1, 2]).sum() == 1
     train("alone", [[2]])
     assert paceline.restore(saved, cluster.job, replace=True)["ended_workers"] == ["alone"]
+
+
+@pytest.mark.parametrize("has_heard", [True, False])
+def test_a_worker_that_closes_while_it_is_declared_dead_has_ended_too(up, tmp_path, has_heard):
+    cluster, saved = up(shards=1, replicas=1, patient=True), tmp_path / "saved"
+    with cluster.connect("evicted") as worker:
+        seen = worker.sparse("seen", dim=1)
+        paceline.checkpoint(saved, cluster.job)
+        for step, items in worker.steps([[1]]):
+            count(step, seen, items)
+        cluster.run("evict", "evicted")
+        if has_heard:
+            worker.tables()
+    with cluster.connect("running"):
+        with pytest.raises(paceline.InvalidArgument, match=r"have ended \(evicted\)"):
+            paceline.restore(saved, cluster.job, replace=True)
+        report = paceline.restore(saved, cluster.job, replace=True, undo_ended=True)
+    assert report["ended_workers"] == ["evicted"]
+
+
+def train_one_batch(cluster, name):
+    with cluster.connect(name) as worker:
+        seen = worker.sparse("seen", dim=1)
+        for step, items in worker.steps([[1]]):
+            count(step, seen, items)
+
+
+def test_a_second_rollback_counts_workers_that_have_yet_to_rejoin_as_running(up, tmp_path):
+    cluster = up(shards=1, replicas=1, patient=True)
+    paceline.checkpoint(tmp_path / "early", cluster.job)
+    train_one_batch(cluster, "ended")
+    with cluster.connect("running") as worker:
+        for step, _ in worker.steps([None]):
+            step.push({"seen": ([2], [[1]])})
+        paceline.checkpoint(tmp_path / "late", cluster.job)
+        paceline.restore(tmp_path / "late", cluster.job, replace=True)
+        with pytest.raises(paceline.InvalidArgument, match=r"have ended \(ended\)"):
+            paceline.restore(tmp_path / "early", cluster.job, replace=True)
+
+
+def test_an_ended_worker_counts_once_it_is_in_the_archive(up, tmp_path):
+    cluster, saved = up(shards=1, replicas=1, patient=True), tmp_path / "saved"
+    cluster.run("set", "departed_kept=1")
+    paceline.checkpoint(saved, cluster.job)
+    train_one_batch(cluster, "archived")
+    for visitor in "abc":
+        cluster.connect(visitor).close()
+    with cluster.connect("running"):
+        with pytest.raises(paceline.InvalidArgument, match="whose names the job has not kept"):
+            paceline.restore(saved, cluster.job, replace=True)
+        paceline.restore(saved, cluster.job, replace=True, undo_ended=True)
+        assert "ended_workers" not in paceline.restore(saved, cluster.job, replace=True)
+
+
+def test_a_copy_keeps_nothing_of_its_own_in_a_later_checkpoint_of_its_original(up, tmp_path):
+    cluster, saved = up(shards=1, replicas=1, patient=True), tmp_path / "saved"
+    cluster.run("down")
+    twin = type(cluster)(shutil.copytree(cluster.job, tmp_path / "copy"))
+    cluster.run("up")
+    twin.run("up")
+    try:
+        train_one_batch(twin, "of-the-copy")
+        while cluster.status()["version"] <= twin.status()["version"]:
+            train_one_batch(cluster, "of-the-original")
+        paceline.checkpoint(saved, cluster.job)
+        assert paceline.restore(saved, twin.job, replace=True)["ended_workers"] == ["of-the-copy"]
+    finally:
+        twin.run("down")

@@ -138,3 +138,20 @@ def test_a_stop_that_timed_out_counts_once(up):
         a.stop_job()
         b.tables()
         assert not b.stopped
+
+
+def test_clearing_covers_a_stop_of_its_own_that_has_yet_to_land(up):
+    cluster = up(mode="async", shards=1)
+    with cluster.connect("a") as a, cluster.connect("b") as b:
+        with stalled(cluster):
+            with pytest.raises(paceline.Unavailable):
+                a.stop_job(timeout=0.1)
+            a.clear_stop()
+        while not b.stopped:
+            time.sleep(0.01)
+        a.tables()
+        assert not a.stopped
+        b.clear_stop()
+        b.stop_job()
+        a.tables()
+        assert a.stopped

@@ -47,7 +47,10 @@ Undone RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access, 
   checkpoint.ForEachSection(measure, measure);
   pb::LedgerState ledger = checkpoint.ledger();
   AddForebear(checkpoint.index().job_id(), *ledger.mutable_forebears());
-  const bool is_own = checkpoint.index().job_id() == LoadJob(access.path).credentials.job_id;
+  const Job file = LoadJob(access.path);
+  const std::string& saved_by = checkpoint.index().job_id();
+  const bool is_own =
+      saved_by == file.credentials.job_id || std::ranges::count(file.former_ids, saved_by) > 0;
   const RestoreScript script(
       {checkpoint.id(), ledger,
        footprint.OnFullestShard() + Unevenness(checkpoint.catalog(), job.shards()),

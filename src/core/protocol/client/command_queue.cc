@@ -134,6 +134,14 @@ bool CommandQueue::HasStrayWrite() const {
   return (abandoned_ && pending_.contains(abandoned_->id)) || HasSupersededWrite();
 }
 
+uint64_t CommandQueue::StopsAskedFor() const {
+  uint64_t stops = 0;
+  for (const auto& [sequence, pending] : pending_) {
+    if (pending.command.has_stop()) stops = std::max(stops, pending.command.stop().seen() + 1);
+  }
+  return stops;
+}
+
 bool CommandQueue::HasSupersededWrite() const {
   return std::ranges::any_of(pending_, [](const auto& entry) {
     return entry.second.unwanted && IsWrite(entry.second.command);

@@ -39,6 +39,8 @@ class CommandQueue {
   bool Withdrawing() const;
   // Whether a write whose caller has given up may still take effect.
   bool HasStrayWrite() const;
+  // The job has at least so many stops once those that are on their way have run.
+  uint64_t StopsAskedFor() const;
 
   // True if a command that waited for this one should now be sent.
   bool OnOutcome(const pb::Outcome& outcome);

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+
+#include "core/protocol/client/command_queue.h"
 #include "core/protocol/client/job_view.h"
 
 namespace paceline {
@@ -12,16 +15,19 @@ namespace paceline {
 // that have connected meanwhile. Every other request is a new stop.
 class Stops {
  public:
-  explicit Stops(const JobView& job) : job_(job) {}
+  Stops(const JobView& job, const CommandQueue& commands) : job_(job), commands_(commands) {}
 
   void OnFirstJoin(MemberId member) { first_member_ = member; }
   // The worker has asked for a step, whether or not it gets one.
   void OnLoop() { has_looped_ = true; }
 
   bool stopped() const { return Latest() > cleared_; }
+  // That includes a stop of its own that has timed out, and has yet to take effect.
   void Clear() {
-    if (stopped()) has_looped_ = has_asked_ = false;
-    cleared_ = Latest();
+    const uint64_t latest = std::max(Latest(), commands_.StopsAskedFor());
+    if (latest <= cleared_) return;
+    has_looped_ = has_asked_ = false;
+    cleared_ = latest;
   }
 
   pb::Command Request() {
@@ -39,6 +45,7 @@ class Stops {
   }
 
   const JobView& job_;
+  const CommandQueue& commands_;
   MemberId first_member_ = 0;
   uint64_t cleared_ = 0;
   // Since it connected, or last cleared a stop.

@@ -104,6 +104,10 @@ void Ledger::ArchiveWorkers(const std::vector<int>& places, RoundEffect& effect)
     const pb::WorkerRecord& worker = state_.workers(place);
     Mark(worker.name(), worker.since_version(), effect);
     NoteEnded(state_, worker);
+    if (worker.state() == pb::WorkerRecord::LEFT) {
+      state_.set_archived_own_batch_version(
+          std::max(state_.archived_own_batch_version(), worker.own_batch_version()));
+    }
     if (auto entry = EntryOf(worker)) effect.archived->push_back(*std::move(entry));
   }
   state_.set_archived_workers(state_.archived_workers() + places.size());

@@ -65,7 +65,25 @@ std::vector<std::string> EndedWorkers(const pb::LedgerState& state, Version keep
       names.push_back(worker.name());
     }
   }
+  if (state.archived_own_batch_version() > keeps_through)
+    names.emplace_back("earlier ones whose names the job has not kept");
   return names;
+}
+
+// A checkpoint may be of a history that has parted from the job's, as that of a copy's original.
+Version KeptThrough(const pb::LedgerState& state, const pb::Command::Restore& restore) {
+  const pb::LedgerState& saved = restore.begin();
+  const Version shared = std::min(restore.keeps_through(), state.version());
+  if (!DifferAt(shared, state.terms(), saved.terms())) return shared;
+  return std::min(shared, PartingOf(TipOf(state), TipOf(saved)).value_or(1) - 1);
+}
+
+// Those that the last rollback dismissed rejoin only at their next call. They count if they would
+// have told the job of their end.
+bool MayStillRun(const pb::LedgerState& state, const pb::WorkerRecord& worker) {
+  const bool is_dismissed =
+      worker.rolled_back() && worker.gone_version() >= state.restore_began_at();
+  return !HasGone(worker) || worker.awaited() || (is_dismissed && worker.own_batch_version() > 0);
 }
 
 std::string ObjectionToUndoing(std::span<const std::string> ended) {
@@ -100,18 +118,22 @@ void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
           "with --replace");
     }
     if (!restore.has_begin()) Refuse("no restore is under way");
-    const std::vector<std::string> ended = EndedWorkers(state_, restore.keeps_through());
-    const bool is_in_use = !live_.empty() || !parked_.empty();
+    const std::vector<std::string> ended = EndedWorkers(state_, KeptThrough(state_, restore));
+    const bool is_in_use = std::ranges::any_of(
+        state_.workers(), [&](const auto& worker) { return MayStillRun(state_, worker); });
     if (restore.replace() && is_in_use && !ended.empty() && !restore.undo_ended()) {
       Refuse(ObjectionToUndoing(ended));
     }
-    outcome.mutable_ended_workers()->Assign(ended.begin(), ended.end());
+    for (const std::string& name : ended) {
+      if (std::ranges::count(state_.ended_workers(), name) == 0) state_.add_ended_workers(name);
+    }
     restore.replace() ? BeginRollback(restore, effect) : BeginRestore(restore.begin(), effect);
     state_.set_restoring(restore.checkpoint());
     if (!UnderFirstRules()) state_.set_restore_began_at(version());
   }
   if (restore.has_begin()) {
     outcome.set_restore_began_at(state_.restore_began_at());
+    *outcome.mutable_ended_workers() = state_.ended_workers();
     *outcome.mutable_undone_files() = state_.undone_files();
     for (const pb::WorkerRecord& worker : state_.workers()) {
       if (replacing()) outcome.add_names(worker.name());
@@ -123,6 +145,7 @@ void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
   if (replacing()) NoteRollback();
   state_.clear_restoring();
   state_.clear_replacing();
+  state_.clear_ended_workers();
 }
 
 void Ledger::BeginRestore(const pb::LedgerState& saved, RoundEffect& effect) {
@@ -175,6 +198,8 @@ void Ledger::BeginRollback(const pb::Command::Restore& restore, RoundEffect& eff
       "the checkpoint");
 
   if (state_.rules() >= kRulesWithFileHistory) UndoTrainingSince(saved, state_);
+  const Version kept = KeptThrough(state_, restore);
+  state_.set_archived_own_batch_version(std::min(state_.archived_own_batch_version(), kept));
   for (pb::WorkerRecord& worker : *state_.mutable_workers()) {
     if (!HasGone(worker)) Dismiss(worker);
     worker.clear_pass();
@@ -183,7 +208,7 @@ void Ledger::BeginRollback(const pb::Command::Restore& restore, RoundEffect& eff
     worker.clear_trained_below();
     worker.clear_trained_by();
     worker.clear_scales_loss();
-    worker.set_own_batch_version(std::min(worker.own_batch_version(), restore.keeps_through()));
+    worker.set_own_batch_version(std::min(worker.own_batch_version(), kept));
   }
   state_.clear_loss_scale();
   IndexWorkers();
