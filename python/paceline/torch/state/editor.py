@@ -71,6 +71,7 @@ class Editor:
         self._mirror.require_unchanged()
         self._progress.leave_loop()
         self._rollbacks.follow()
+        self._progress.require_passes_saved()
         self._refuse_second_use(name, edit)
         with self._records.within(None), ExitStack() as stack:
             is_made = edit.is_made()

@@ -3,8 +3,8 @@
 from contextlib import suppress
 from typing import NamedTuple
 
-from paceline import _unsaved
 from paceline._errors import InvalidArgument
+from paceline._step import Ticket
 from paceline.torch.model.mirror import Mirror
 from paceline.torch.state.edits import Gap
 from paceline.torch.state.epochs import Epochs
@@ -49,8 +49,8 @@ class Progress:
         self._workers = 1  # That have batches of their own, if this one has.
         self._has_sat_out = False  # It has skipped every batch of one in which others trained.
         self._earlier_ticket = mirror.ticket  # Of a step that is not the latest loop's to report.
-        self.worker = records.worker
-        _unsaved.watch(self)
+        # Of passes that were left after a dropped step, with the version that this went by.
+        self._unrepeated: dict[str | None, tuple[Ticket, int]] = {}
 
     @property
     def is_resumable(self) -> bool:
@@ -87,6 +87,7 @@ class Progress:
         if data.name is None and not self.has_own_batches:
             self.edit_under_way.await_release()
         self._workers = workers
+        self._unrepeated.pop(data.name, None)
         if self.may_only_score(data):
             self._scoring += 1
             self._meeting.announce(Stage.JUDGING)
@@ -198,11 +199,17 @@ class Progress:
         return True
 
     def _has_lost_its_last_step(self) -> bool:
-        """Outside lockstep, nothing says which of a pass's batches come before a `break`."""
-        ticket, is_own = self._mirror.ticket, self._data == Data(None)
-        if ticket is None or ticket is self._earlier_ticket or ticket._fate() != "dropped":
-            return False
-        return is_own or not (self._mirror.runs_freely or self.worker.stopped)
+        """A pass hands its batch out again, but not for the step that the others have taken."""
+        is_joined = self._workers > 1 and self._is_in_lockstep()
+        return self._dropped_ticket() is not None and (self._data == Data(None) or is_joined)
+
+    def _dropped_ticket(self) -> Ticket | None:
+        ticket = None if self._mirror.ticket is self._earlier_ticket else self._mirror.ticket
+        return ticket if ticket is not None and ticket._fate() == "dropped" else None
+
+    def _is_in_lockstep(self) -> bool:
+        """Otherwise nothing says which of a pass's batches come before a `break`."""
+        return not (self._mirror.runs_freely or self._records.worker.stopped)
 
     def _require_last_step(self) -> None:
         """It raises once."""
@@ -212,13 +219,16 @@ class Progress:
 
     def _leave_pass(self) -> None:
         """Own batches wait for the next loop over their source, or else close() names them."""
-        is_in_pass = self.is_open and self._data != Data(None)
-        if is_in_pass and self.worker.rolled_back_at <= self._records.since:
-            self._require_last_step()
+        name = self._data.name if self.is_open and self._data else None
+        if name is not None and (ticket := self._dropped_ticket()) and self._is_in_lockstep():
+            self._unrepeated[name], self._earlier_ticket = (ticket, self._records.since), ticket
 
-    def settle(self, is_leaving: bool, timeout: float | None) -> None:
-        if is_leaving:
-            self._leave_pass()
+    def require_passes_saved(self) -> None:
+        """Before an edit, which a repeat could only come after."""
+        while self._unrepeated:
+            _, (ticket, since) = self._unrepeated.popitem()
+            if self._records.worker.rolled_back_at <= since:
+                ticket.wait()
 
     def end_loop(self) -> None:
         """Its batches have run out. The model then stands at a version that has all its steps."""
