@@ -19,14 +19,16 @@ ExportFile::ExportFile(std::filesystem::path path) : path_(std::move(path)) {
 }
 
 bool ExportFile::IsUnchanged(const pb::TableSpec& table) const {
-  return head_.since && !tensors_->Has(table.dim() == 0 ? table.name() : KeysName(table));
+  return head_.since &&
+         !tensors_->Has(table.dim() == 0 ? DenseName(head_, table) : KeysName(table));
 }
 
 void ExportFile::CheckTensors(const pb::TableSpec& table) const {
   if (IsUnchanged(table)) return;
-  const bool fits = table.dim() == 0 ? tensors_->Count<float>(table.name()) == table.size()
-                                     : tensors_->Count<float>(ValuesName(table)) ==
-                                           tensors_->Count<uint64_t>(KeysName(table)) * table.dim();
+  const bool fits = table.dim() == 0
+                        ? tensors_->Count<float>(DenseName(head_, table)) == table.size()
+                        : tensors_->Count<float>(ValuesName(table)) ==
+                              tensors_->Count<uint64_t>(KeysName(table)) * table.dim();
   if (!fits) throw InvalidArgument(fmt::format("table '{}' has the wrong size", table.name()));
 }
 
@@ -42,7 +44,8 @@ void ExportFile::ForEachSection(const pb::TableSpec& table, const VisitSection& 
     if (!sparse) draft.first = done;
     const Payload slice = LayOutSlice({&draft, 1});
     if (sparse) tensors_->Read(KeysName(table), done, draft.keys);
-    tensors_->Read(sparse ? ValuesName(table) : table.name(), done * header.width, draft.values);
+    tensors_->Read(sparse ? ValuesName(table) : DenseName(head_, table), done * header.width,
+                   draft.values);
     visit(DecodeSlice(slice).front());
   }
 }

@@ -13,7 +13,9 @@
 namespace paceline {
 namespace {
 
-constexpr uint64_t kFormat = 2;
+constexpr uint64_t kFormat = 3;
+constexpr uint64_t kFormatWithoutTypes = 2;
+constexpr std::string_view kType = "paceline.type.";
 constexpr std::string_view kDescription = "paceline.table.";
 constexpr std::string_view kSpec = "paceline.spec.";
 // Release 0.2.0 neither writes these nor minds them, so the format is still that release's.
@@ -115,9 +117,14 @@ SectionHeader WeightsOf(const pb::TableSpec& spec) {
           .width = 1};
 }
 
+std::string DenseName(const ExportHead& head, const pb::TableSpec& spec) {
+  return (head.retyped.contains(TableIdOf(spec.name())) ? "paceline.float32." : "") + spec.name();
+}
+
 Metadata EncodeExportHead(const ExportHead& head) {
+  const uint64_t format = head.retyped.empty() ? kFormatWithoutTypes : kFormat;
   Metadata metadata = {{"format", "pt"},
-                       {"paceline.format", std::to_string(kFormat)},
+                       {"paceline.format", std::to_string(format)},
                        {"paceline.clock", std::to_string(head.clock)},
                        {kMinClock, std::to_string(head.min_clock)},
                        {kBound, std::to_string(head.bound)}};
@@ -126,6 +133,9 @@ Metadata EncodeExportHead(const ExportHead& head) {
   for (const auto& [table, spec] : head.catalog) {
     metadata[std::string(kDescription) + spec.name()] = Describe(spec);
     metadata[std::string(kSpec) + spec.name()] = JsonOf(spec);
+    if (const auto type = head.retyped.find(table); type != head.retyped.end()) {
+      metadata[std::string(kType) + spec.name()] = type->second;
+    }
     const auto rate = head.rates.find(table);
     if (rate == head.rates.end() || rate->second == spec.optimizer().lr()) continue;
     metadata[std::string(kRate) + spec.name()] = fmt::format("{}", rate->second);
@@ -161,6 +171,8 @@ ExportHead DecodeExportHead(const Metadata& metadata) {
                                           : SpecOfDescription(name, text);
     CheckSpec(spec);
     head.catalog[TableIdOf(spec.name())] = spec;
+    const auto type = metadata.find(std::string(kType) + name);
+    if (type != metadata.end()) head.retyped[TableIdOf(spec.name())] = type->second;
     const auto rate = metadata.find(std::string(kRate) + name);
     if (rate != metadata.end()) head.rates[TableIdOf(spec.name())] = RealOf(rate->second);
   }

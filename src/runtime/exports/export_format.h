@@ -38,7 +38,12 @@ struct ExportHead {
   int64_t min_clock = 0;     // The job's minimum. Release 0.3.0 did not record it.
   LearningRates rates = {};  // Likewise.
   int64_t bound = -1;        // Of `clock`. -1 in async, and before release 0.9.0.
+  std::map<TableId, std::string> retyped = {};  // A model's buffers, with their types in it.
 };
+
+// The tensor with a dense table's exact values. A retyped one has a rounded copy under its own
+// name.
+std::string DenseName(const ExportHead& head, const pb::TableSpec& spec);
 
 using Metadata = std::map<std::string, std::string>;
 Metadata EncodeExportHead(const ExportHead& head);

@@ -65,7 +65,8 @@ class ExportWriter {
     Survey();
     const KeysByStream& removed = changes_.removed();
     std::vector<Tensor> tensors = Tensors(removed);
-    std::vector<ModelEntries::Entry> entries = entries_.Decode();
+    std::vector<ModelEntries::Entry> entries;
+    if (!head_.since) entries = std::move(model_.entries);
     // A job from before 0.3.0 may still have a table for a buffer.
     std::erase_if(entries, [&](const ModelEntries::Entry& entry) {
       return std::ranges::find(tensors, entry.tensor.name, &Tensor::name) != tensors.end();
@@ -89,15 +90,21 @@ class ExportWriter {
   // The header comes first, and must count the rows.
   void Survey() {
     uint64_t total = 0;
+    ModelEntries entries;
     ForEachWeights(source_, [&](const Section& section) {
       const uint64_t checksum = ChecksumOf(section);
       total += checksum;
       if (section.kind == SectionKind::kDense) return void(dense_[StreamOf(section)] += checksum);
-      if (!head_.since) entries_.Add(section);
+      entries.Add(section);
       changes_.VisitChanged(
           section, [&](const Section& new_rows) { rows_[section.table] += new_rows.rows; });
     });
     head_.mark.checksum = total;
+    model_ = entries.Decode();
+    for (const auto& [id, table] : source_.catalog) {
+      const auto type = model_.types.find(table.name());
+      if (table.dim() == 0 && type != model_.types.end()) head_.retyped[id] = type->second;
+    }
   }
 
   bool DenseChanged(Stream stream) const {
@@ -111,8 +118,10 @@ class ExportWriter {
       const Stream stream = StreamOf(WeightsOf(table));
       if (table.dim() == 0 && DenseChanged(stream)) {
         std::vector<uint64_t> shape(table.shape().begin(), table.shape().end());
-        if (shape.empty()) shape.push_back(table.size());
-        tensors.push_back({table.name(), "F32", shape});
+        const bool is_scalar = table.size() == 1 && model_.scalars.contains(table.name());
+        if (shape.empty() && !is_scalar) shape.push_back(table.size());
+        tensors.push_back({DenseName(head_, table), "F32", shape});
+        if (head_.retyped.contains(id)) tensors.push_back({table.name(), head_.retyped[id], shape});
       } else if (table.dim() != 0 && (!head_.since || rows_[id] > 0)) {
         tensors.push_back({KeysName(table), "I64", {rows_[id]}});
         tensors.push_back({ValuesName(table), "F32", {rows_[id], table.dim()}});
@@ -138,7 +147,11 @@ class ExportWriter {
           weights += new_rows.values.size();
         });
       } else if (DenseChanged(StreamOf(section))) {
-        out.Write(table.name(), section.first, section.values);
+        out.Write(DenseName(head_, table), section.first, section.values);
+        if (const auto type = head_.retyped.find(section.table); type != head_.retyped.end()) {
+          out.Write<std::byte>(table.name(), section.first * ElementBytes(type->second),
+                               RoundToType(type->second, section.values));
+        }
         weights += section.rows;
       }
     });
@@ -147,7 +160,7 @@ class ExportWriter {
 
   const ExportSource& source_;
   ExportHead head_;
-  ModelEntries entries_;
+  ModelEntries::Decoded model_;
   RowChanges changes_;
   std::map<Stream, uint64_t> old_dense_;  // Checksums.
   std::map<Stream, uint64_t> dense_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,10 +20,16 @@ class ModelEntries {
     std::string bytes;
   };
 
+  struct Decoded {
+    std::vector<Entry> entries;  // Without what is no plain tensor.
+    // What a dense table cannot say of itself, by its name.
+    std::set<std::string> scalars;
+    std::map<std::string, std::string> types;  // Of buffers that are not float32 in the model.
+  };
+
   // Ignores other tables' sections.
   void Add(const Section& section);
-  // Leaves out what is no plain tensor.
-  std::vector<Entry> Decode() const;
+  Decoded Decode() const;
 
  private:
   std::map<std::string, std::string> Records() const;

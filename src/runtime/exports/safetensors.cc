@@ -4,12 +4,27 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
+#include <cstring>
 #include <nlohmann/json.hpp>
 
 #include "core/base/check.h"
+#include "core/model/narrow_kernels.h"
 #include "paceline/errors.h"
 
 namespace paceline {
+namespace {
+
+int64_t Float16Bits(float value) {
+  constexpr float kInfinite = 65536;  // It has infinity's bits, and larger values have none.
+  if (std::isnan(value)) return 0x7e00;
+  const float magnitude = std::min(std::abs(value), kInfinite);
+  const int exponent = std::max(std::ilogb(magnitude), -14);
+  return (std::signbit(value) ? 0x8000 : 0) + ((exponent + 14) << 10) +
+         std::llrint(std::ldexp(magnitude, 10 - exponent));
+}
+
+}  // namespace
 
 size_t ElementBytes(std::string_view type) {
   static const std::map<std::string_view, size_t> kBytes = {
@@ -22,6 +37,25 @@ size_t ElementBytes(std::string_view type) {
 uint64_t BytesOf(const Tensor& tensor) {
   uint64_t bytes = ElementBytes(tensor.type);
   for (const uint64_t length : tensor.shape) bytes *= length;
+  return bytes;
+}
+
+bool IsRoundedType(std::string_view type) {
+  return ElementBytes(type) != 0 && type != "BOOL" && type != "F32" && type != "F64";
+}
+
+std::vector<std::byte> RoundToType(std::string_view type, std::span<const float> values) {
+  PACELINE_CHECK(IsRoundedType(type));
+  const size_t width = ElementBytes(type);
+  std::vector<std::byte> bytes(values.size() * width);
+  if (type == "BF16") {
+    EncodeBf16(values, bytes.data());
+    return bytes;
+  }
+  for (size_t i = 0; i < values.size(); ++i) {
+    const int64_t bits = type == "F16" ? Float16Bits(values[i]) : std::llrint(values[i]);
+    std::memcpy(&bytes[i * width], &bits, width);
+  }
   return bytes;
 }
 

@@ -20,6 +20,9 @@ struct Tensor {
 
 size_t ElementBytes(std::string_view type);  // 0 for an unknown type.
 uint64_t BytesOf(const Tensor& tensor);
+// For F16, BF16 and the integers. Each value goes to the nearest, and a tie to the even one.
+bool IsRoundedType(std::string_view type);
+std::vector<std::byte> RoundToType(std::string_view type, std::span<const float> values);
 
 // Where a tensor's bytes lie, from the end of the header.
 struct TensorExtent {

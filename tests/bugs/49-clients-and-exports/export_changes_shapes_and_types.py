@@ -10,7 +10,6 @@ Cause: python/paceline/torch/model/declare.py:Declarer.declare passes the empty 
   as none (a guess), and keeps stepped buffers as float32 tables with no record of their type.
 """
 
-# Open: broken promise.
 import torch
 from safetensors.torch import load_file
 from torch import nn

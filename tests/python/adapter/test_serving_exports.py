@@ -129,6 +129,36 @@ def test_a_loaded_model_starts_a_new_job(worker, tmp_path, table):
         assert_close(fresh.eval()(SOME_UNSEEN), model.eval()(SOME_UNSEEN))
 
 
+@pytest.mark.parametrize("dtype", [torch.float16, torch.bfloat16, torch.int64, torch.int16])
+def test_a_plain_reader_gets_the_models_shapes_and_types(worker, tmp_path, dtype):
+    exact = torch.cat([torch.arange(-40, 40) / 2, torch.logspace(-9, 4.5, 20_000)])
+
+    def typed():
+        model = nn.Sequential(nn.Embedding(12, 4), nn.BatchNorm1d(2))
+        model.temperature = nn.Parameter(torch.ones(()))
+        model.register_buffer("level", torch.zeros(len(exact), dtype=dtype))
+        return model
+
+    model = typed()
+    optimizer = pt.Optimizer(sgd(model), model, worker, buffers={"level": "mean"})
+    paceline.export(tmp_path / "base", worker.job)
+    train_on(SOME_UNSEEN, model, optimizer)
+    worker.assign({"level": exact.numpy()})
+    optimizer.refresh()
+    paceline.export(tmp_path / "more", worker.job, since=tmp_path / "base")
+    paceline.export(tmp_path / "same", worker.job, since=tmp_path / "more")
+    paceline.export(tmp_path / "full", worker.job)
+    expected, full = model.state_dict(), load_file(tmp_path / "full")
+    assert_close({name: full[name] for name in expected}, expected, rtol=0, atol=0)
+    assert_close(load_file(tmp_path / "more")["level"], expected["level"], rtol=0, atol=0)
+    for names in ["full"], ["base", "more", "same"]:
+        paths = [tmp_path / it for it in names]
+        pt.load(fresh := typed(), *paths)
+        assert_close(fresh.state_dict(), expected, rtol=0, atol=0)
+        with paceline.load_export(*paths) as export:
+            assert export.read({"level": None})["level"].tolist() == exact.tolist()
+
+
 def test_an_export_that_does_not_fit_is_refused(worker, tmp_path):
     model, path = nn.Sequential(Table(), nn.Linear(4, 1)), tmp_path / "model"
     train(model, pt.Optimizer(sgd(model), model, worker))
