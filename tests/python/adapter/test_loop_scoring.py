@@ -111,3 +111,16 @@ def test_scoring_may_go_past_a_schedules_end_but_training_may_not(worker, source
     with pytest.raises(ValueError, match="Tried to step"):
         places(model, optimizer, cycle, share_of(0), skips=1)
     assert in_job(worker.job) == before
+
+
+def test_a_rollback_in_a_loops_first_batch_only_takes_the_loop_back(job, worker, tmp_path):
+    """That step writes the records of its loop."""
+    model, optimizer = wrap(worker, workers=2)
+    paceline.checkpoint(tmp_path / "saved", job)
+    batches = optimizer.steps(items("all"), scheduler=ExponentialLR(optimizer, 1))
+    for turn, batch in enumerate(batches):
+        model(batch).backward()
+        if turn == 0:
+            paceline.restore(tmp_path / "saved", job, replace=True)
+        optimizer.step()
+    assert in_job(job) == [1] * 12

@@ -19,13 +19,13 @@ class Scoring:
 
     def before_push(self, rolled_back_at: int) -> None:
         """So no step is saved before the job knows its kind."""
-        with self._course.within(self._timeout):
+        with self._course.for_open_step():
             if self._pass and self.is_possible and self._course.get(_training_in(self._pass)):
                 self.is_possible = False
             if self._pass and self._told != (self.is_possible, rolled_back_at):
                 label = _scoring_in if self.is_possible else _training_in
                 self._course.put(label(self._pass), True)
-        self._told = self.is_possible, rolled_back_at
+            self._told = self.is_possible, rolled_back_at
 
     def has_only_scored(self) -> bool:
         """Once the batches have run out."""

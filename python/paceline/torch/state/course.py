@@ -223,7 +223,7 @@ class Course:
         return self._weighing.has_company()
 
     def require_weighed_alike(self, step: paceline.Step, is_counted: bool) -> None:
-        with self._records.within(self._mirror.timeout):
+        with self.for_open_step():
             loop = self._progress.gap().name
             self._weighing.require_alike(step, is_counted, loop, self.is_in_epoch)
 
@@ -263,6 +263,9 @@ class Course:
         self._rollbacks.follow()
         clock = records.observer.read({}, timeout=records.timeout).clock
         return clock if records.stepped_at() <= rollback else math.inf
+
+    def for_open_step(self) -> AbstractContextManager[None]:
+        return self._records.for_open_step(self._mirror.timeout)
 
     def within(self, timeout: float | None) -> AbstractContextManager[None]:
         return self._records.within(timeout)

@@ -72,6 +72,16 @@ class Records:
         finally:
             self.timeout = before
 
+    @contextmanager
+    def for_open_step(self, timeout: float | None) -> Iterator[None]:
+        """A rollback only ends the block. It drops the step, and the loop judges it at the next."""
+        was_told = self.was_rolled_back
+        try:
+            with self.within(timeout):
+                yield
+        except RolledBack:
+            self.was_rolled_back = was_told
+
     def wait_until(self, is_done: Callable[[], bool], what: str, timeout: float | None) -> None:
         """For records that a rollback may undo, this worker's own among them."""
 
