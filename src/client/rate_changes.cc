@@ -10,9 +10,7 @@ std::string Worker::rate_changes() const {
   Json tables = Json::array();
   state_->driver.With([&](const Session& session) {
     for (const auto& [id, spec] : session.catalog()) {
-      const pb::TableRecord* record = session.RecordOf(id);
-      if (record == nullptr) continue;  // The archive has none.
-      const pb::TableRecord& table = *record;
+      const pb::TableRecord& table = *session.RecordOf(id);
       std::vector<std::pair<Clock, double>> changes;
       for (const pb::TableRecord::Rate& rate : table.rates()) {
         const bool is_declared = rate.from_clock() == 0 && rate.lr() == spec.optimizer().lr();
