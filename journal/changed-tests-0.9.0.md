@@ -26,6 +26,8 @@ Only the old one objects to five, all exactly 50 clocks old by their number, whe
 - Lightning's error after a dropped step, a start that replaced its own name, and a grown model that lost a load. Their successors check more.
 - A repeatable edit after `step()`, an unfinished pass with no fingerprint, and a rollback of own batches now raise, and tests say so.
 - `test_groups_show_the_operators_rate_and_a_restart_keeps_it` became the story `by_hand`, which measures the weights.
+- `LastRank` now measures each round's divisor, with even batches, since a step no longer names its fleet. Its newcomer at full weight waits for the last
+  worker's death and has a name of another kind, since `w2` is now a late rank.
 - A loaded scheduler that is a little ahead now repeats its rates. One that is far ahead is still refused.
 
 ## As strict, or stricter
