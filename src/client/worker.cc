@@ -305,7 +305,7 @@ void Worker::leave(Timeout timeout) noexcept {
     // Whoever has just given up on a wait does not want another long one.
     const Duration usual = driver.gave_up() ? kHurriedLeaveTimeout : kLeaveTimeout;
     close(DeadlineAfter(timeout) ? timeout : usual);
-  } catch (const Error& error) {
+  } catch (const std::exception& error) {
     driver.Log(error.what());
   }
   driver.Stop();

@@ -68,6 +68,20 @@ TEST_F(WorkersTest, WaitsTimeOutOrAreInterruptedAndCanBeRepeated) {
   EXPECT_EQ(worker.begin(kPatient).clock(), 0);
 }
 
+TEST_F(WorkersTest, LeavingSurvivesAnErrorThatIsNotTheLibrarys) {
+  Start(3, 1, 1, 1);
+  Worker worker = Connect("w");
+  cluster().Down();
+  int checks = 0;
+  set_interrupt_check([&]() -> bool {
+    ++checks;
+    throw std::logic_error("the program's own");
+  });
+  worker.leave(kPatient);
+  set_interrupt_check({});
+  EXPECT_GT(checks, 0);
+}
+
 TEST_F(WorkersTest, AnotherJobsCredentialsAreRefusedWithoutATimeout) {
   Start(3);
   Job other = cluster().job();
