@@ -45,6 +45,7 @@ A shard answers from one version, so the pieces must agree. Only the last way wa
 
 That replica goes on logging and voting until its queue is full, and its peers serve other readers. It makes pieces as fast as memory allows, so it stands still only while the part that
 does not fit crosses the link. A reader that stops loses its turn after 3 s. An answer that fits is built whole, as before.
+An observer gets only half a second, and then [reads a snapshot](bugs/slow_reader_stalls_the_job.md).
 
 ## What the simulator found
 

@@ -55,12 +55,12 @@ std::set<TableId> LoadingAt(Version version, const Session& session) {
   return loading;
 }
 
-Read ReadIn(const Snapshot::State& snapshot, std::span<const TableKeys> tables, Timeout timeout) {
+Read ReadIn(const Snapshot::State& snapshot, std::span<const TableKeys> tables, Deadline deadline) {
   Driver& driver = snapshot.observer->driver;
   const Version version = snapshot.version;
   for (const TableKeys& table : tables) RequireWholeIn(snapshot, *table.spec);
-  Read::State read = ReadAfresh(driver, tables, std::nullopt, PresentBound(driver),
-                                DeadlineAfter(timeout), version);
+  Read::State read =
+      ReadAfresh(driver, tables, std::nullopt, PresentBound(driver), deadline, version);
   read.freshness.version = version;  // Also if no shard was asked.
   return Read(std::make_shared<const Read::State>(std::move(read)));
 }
@@ -150,8 +150,13 @@ Read Observer::read(const std::vector<Query>& queries, Timeout timeout) {
   Driver& driver = state_->driver;
   const Deadline deadline = DeadlineAfter(timeout);
   driver.Barrier(deadline);
-  return Read(std::make_shared<const Read::State>(
-      ReadAfresh(driver, Resolve(driver, queries), std::nullopt, PresentBound(driver), deadline)));
+  const std::vector<TableKeys> tables = Resolve(driver, queries);
+  try {
+    return Read(std::make_shared<const Read::State>(
+        ReadAfresh(driver, tables, std::nullopt, PresentBound(driver), deadline)));
+  } catch (const ReadTooSlow&) {
+    return ReadIn(*TakeSnapshot(state_, {}, deadline), tables, deadline);
+  }
 }
 
 Snapshot Observer::snapshot(const SnapshotOptions& options) {
@@ -165,7 +170,7 @@ uint64_t Snapshot::version() const { return state_->version; }
 
 Read Snapshot::read(const std::vector<Query>& queries, Timeout timeout) const {
   Driver& driver = state_->observer->driver;
-  return ReadIn(*state_, Resolve(driver, queries), timeout);
+  return ReadIn(*state_, Resolve(driver, queries), DeadlineAfter(timeout));
 }
 
 Read Snapshot::read_averaged(const std::vector<Query>& queries, Timeout timeout) const {
@@ -173,7 +178,7 @@ Read Snapshot::read_averaged(const std::vector<Query>& queries, Timeout timeout)
   std::vector<TableKeys> tables = Resolve(driver, queries);
   driver.With([](const Session& session) { RequireAverage(session.catalog()); });
   for (TableKeys& table : tables) table.averaged = true;
-  return ReadIn(*state_, tables, timeout);
+  return ReadIn(*state_, tables, DeadlineAfter(timeout));
 }
 
 std::vector<uint64_t> Snapshot::keys(const Table& table, Timeout timeout) const {

@@ -126,6 +126,7 @@ ReadResult AwaitRead(Driver& driver, uint64_t id, Deadline deadline) {
 
 void ThrowIfRefused(const ReadResult& result) {
   for (const std::optional<pb::ReadReply>& reply : result.replies) {
+    if (reply && reply->too_slow()) throw ReadTooSlow("the read has held up training");
     if (reply && reply->lost()) throw SnapshotLost(reply->error());
   }
   if (!result.error.empty()) throw InvalidArgument(result.error);
@@ -143,11 +144,15 @@ PendingRead::PendingRead(Driver& driver, std::span<const TableKeys> tables,
   if (sent == Sent::kNow) driver_.With([this](Session& session) { Send(session); });
 }
 
-void PendingRead::Send(Session& session) {
+void PendingRead::Send(Session& session, bool of_observer) {
   if (std::ranges::all_of(plan_.queries(), &Payload::empty)) return;
-  const uint64_t id = pinned_ == 0 ? session.StartRead(plan_.queries(), clock_, member_)
-                                   : session.reader().Start(plan_.queries(), /*member=*/0, clock_,
-                                                            session.view().version(), pinned_);
+  pb::ReadRequest request;
+  request.set_seen_version(session.view().version());
+  request.set_member(member_);
+  request.set_pinned(pinned_);
+  request.set_of_observer(of_observer);
+  if (clock_) request.set_clock(*clock_);
+  const uint64_t id = session.reader().Start(plan_.queries(), std::move(request));
   id_ = id;
   session.reader().SetPlaces(id, std::move(places_));
 }
@@ -175,8 +180,9 @@ Freshness FreshnessOfView(Driver& driver) {
 Read::State ReadAfresh(Driver& driver, std::span<const TableKeys> tables,
                        std::optional<Clock> clock, int64_t bound, Deadline deadline,
                        Version pinned) {
-  return StateOf(driver, tables, PendingRead(driver, tables, clock, pinned).Wait(deadline), clock,
-                 bound);
+  PendingRead read(driver, tables, clock, pinned, Sent::kLater);
+  driver.With([&](Session& session) { read.Send(session, /*of_observer=*/true); });
+  return StateOf(driver, tables, read.Wait(deadline), clock, bound);
 }
 
 Read::State StateOf(Driver& driver, std::span<const TableKeys> tables, PendingRead::Answer answer,

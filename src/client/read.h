@@ -71,7 +71,7 @@ class PendingRead {
   PendingRead& operator=(const PendingRead&) = delete;
   ~PendingRead();
 
-  void Send(Session& session);
+  void Send(Session& session, bool of_observer = false);
   // Can be called again after Unavailable or Interrupted.
   Answer Wait(Deadline deadline);
 
@@ -86,7 +86,12 @@ class PendingRead {
   ReadResult result_;
 };
 
-// Reads every row from the shards. `bound` is reported if no shard tells the clock's own.
+// An observer's answer fitted neither the servers' memory nor the time that rounds wait for it.
+struct ReadTooSlow : Error {
+  using Error::Error;
+};
+
+// An observer's read from the shards. `bound` is reported if no shard tells the clock's own.
 Read::State ReadAfresh(Driver& driver, std::span<const TableKeys> tables,
                        std::optional<Clock> clock, int64_t bound, Deadline deadline,
                        Version pinned = 0);

@@ -14,7 +14,6 @@ Cause: src/core/protocol/flow/piecewise_answer.cc. ServedShard::StandStill appli
   seals nothing once two rounds are unapplied. Each slow reader can hold one replica.
 """
 
-# Open: hang.
 import sys
 import time
 
@@ -31,7 +30,8 @@ with paceline.connect("workers") as me:
 """
 READ = """
 import numpy as np, paceline
-paceline.observe("workers").read({"rows": np.arange(128_000)})
+rows = paceline.observe("workers").read({"rows": np.arange(128_000)})["rows"]
+assert rows[:64_000].all() and not rows[64_000:].any()
 """
 
 
@@ -53,7 +53,8 @@ def main():
         f"{steps} steps in {WATCH} s; the longest time without an acknowledgement was {gap:.1f} s"
     )
     print({key: status.get(key) for key in ("can_commit", "waiting_for", "warnings")})
-    return gap > 10
+    r.cap("m1", 10_000)
+    return gap > 10 or any(r.procs[f"reader{i}"].wait(300) != 0 for i in range(READERS))
 
 
 if __name__ == "__main__":

@@ -45,7 +45,8 @@ void ReadTurns::GrantTurns() {
   while (TurnQueue::Turn* turn = turns_.Next()) {
     // Two at least, so that one answer is gathered while another leaves.
     const bool fits = memory_.MakeRoom(turn->bytes);
-    if (!fits && (turns_.granted().transfers >= 2 || pieces_.running())) return;
+    const bool may_cut = !pieces_.running() && !other_->pieces_.holds_tables();
+    if (!fits && (turns_.granted().transfers >= 2 || !may_cut)) return;
     turns_.Grant(*turn);
     Serve(*turn, fits);
   }

@@ -19,6 +19,12 @@ class ReadTurns {
   void OnEnd(Peer from, const pb::ReadRequest& request);
   void Tick();
   void GiveUpPieces() { pieces_.GiveUp(); }
+  void GiveWayAfter(Duration limit) { pieces_.GiveWayAfter(limit); }
+  // Only one of the two may hold the tables still.
+  void ShareTablesWith(ReadTurns& other) {
+    other_ = &other;
+    other.other_ = this;
+  }
   void set_yielding(bool yielding) { turns_.set_yielding(yielding); }
 
  private:
@@ -33,6 +39,7 @@ class ReadTurns {
   std::function<bool()> caught_up_;
   TurnQueue turns_;
   PiecewiseAnswer pieces_;
+  const ReadTurns* other_ = this;
   size_t unmade_bytes_ = 0;  // Of whole answers that have their turn.
   Time noticed_;
 };

@@ -21,7 +21,11 @@ RequestDispatcher::RequestDispatcher(const ReplicaConfig& config, ReplicaHost& h
       served_(served),
       caught_up_(std::move(caught_up)),
       pushes_(config, host, ledger, directive, staging_area, served, memory),
-      reads_(config, host, served, memory, caught_up_) {}
+      reads_(config, host, served, memory, caught_up_),
+      observers_reads_(config, host, served, memory, caught_up_),
+      piece_bytes_(config.answer_piece_bytes) {
+  reads_.ShareTablesWith(observers_reads_);
+}
 
 void RequestDispatcher::OnRequest(Sender from, Message message) {
   const pb::Envelope& envelope = message.envelope;
@@ -32,6 +36,7 @@ void RequestDispatcher::OnRequest(Sender from, Message message) {
       return parked.from.peer == from.peer && parked.message.envelope.has_read_request() &&
              parked.message.envelope.read_request().id() == envelope.read_request().id();
     });
+    observers_reads_.OnEnd(from.peer, envelope.read_request());
     return reads_.OnEnd(from.peer, envelope.read_request());
   }
   if (envelope.has_stage() && !message.payload.empty()) pushes_.OnArrival(envelope.stage());
@@ -47,6 +52,9 @@ void RequestDispatcher::Tick() {
   const Time expired = host_.Now() - timing::kLongestPark;
   std::erase_if(parked_, [&](const Request& request) { return request.since < expired; });
   pushes_.Tick();
+  if (ledger_.version() > served_.summary().version)
+    observers_reads_.GiveWayAfter(timing::kStandstillForObserver);
+  observers_reads_.Tick();
   reads_.Tick();
 }
 
@@ -78,7 +86,9 @@ bool RequestDispatcher::TryRead(Sender from, Message& message) {
   }
   if (request.seen_version() > served) return false;
   if (IsOffHistory(message.envelope.seen(), ledger_.state().terms())) return false;
-  if (request.answer_bytes() > 0) {
+  if (request.of_observer() && request.answer_bytes() > piece_bytes_) {
+    observers_reads_.OnRequest(from.peer, std::move(message));
+  } else if (request.answer_bytes() > 0) {
     reads_.OnRequest(from.peer, std::move(message));
   } else {
     served_.Read(from.peer, std::move(message));

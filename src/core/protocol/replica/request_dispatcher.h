@@ -23,12 +23,16 @@ class RequestDispatcher {
   void RetryParked();
   void Tick();
   bool ShedPushes() { return pushes_.Shed(); }
-  void GiveUpPieces() { reads_.GiveUpPieces(); }
+  void GiveUpPieces() {
+    reads_.GiveUpPieces();
+    observers_reads_.GiveUpPieces();
+  }
   Duration IntakeTime() const { return pushes_.BusyTime(); }
   // Deltas come first, since they free memory and open the gate.
   void YieldToDeltas(bool in_transit) {
     pushes_.set_yielding(in_transit);
     reads_.set_yielding(in_transit);
+    observers_reads_.set_yielding(in_transit);
   }
 
  private:
@@ -50,6 +54,8 @@ class RequestDispatcher {
   std::function<bool()> caught_up_;
   PushTurns pushes_;
   ReadTurns reads_;
+  ReadTurns observers_reads_;  // Of several pieces. No worker's read waits behind them.
+  size_t piece_bytes_;
   std::vector<Request> parked_;
 };
 

@@ -16,6 +16,8 @@ inline constexpr Duration kTurnHorizon = 100ms;
 inline constexpr Duration kTurnLapse = 300ms;
 // And after this long its memory and its place in the queue.
 inline constexpr Duration kTurnExpiry = 10 * kTurnLapse;
+// Rounds wait no longer for the pieces of an observer's answer.
+inline constexpr Duration kStandstillForObserver = 500ms;
 
 // ---- Pushes
 
