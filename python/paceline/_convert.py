@@ -64,6 +64,11 @@ def bits(value: Bits) -> int:
     return 0 if value == "auto" else int(value)
 
 
+def lr_scale(value: float) -> float:
+    """The library takes PACELINE_ZERO_SCALE for 0."""
+    return real("lr_scale", value) or -1e-300
+
+
 def clip_norm(value: ClipNorm) -> float:
     """The library takes 0 for none, and -1 for automatic."""
     if value is None:

@@ -170,7 +170,7 @@ class Step:
         request = Request.of_updates(self._catalog, {} if updates is None else updates)
         options = _native.PushOptions(
             examples=0 if examples is None else _convert.count("examples", examples),
-            lr_scale=1 if isinstance(lr_scale, Mapping) else _convert.real("lr_scale", lr_scale),
+            lr_scale=1 if isinstance(lr_scale, Mapping) else _convert.lr_scale(lr_scale),
             clip_norm=_convert.clip_norm(clip_norm),
         )
         if cursor is not None:
@@ -266,7 +266,7 @@ def _tunings(
 
     if isinstance(lr_scale, Mapping):
         for table, scale in lr_scale.items():
-            tuning_of(table).lr_scale = _convert.real("lr_scale", scale)
+            tuning_of(table).lr_scale = _convert.lr_scale(scale)
     if momentum is not None and not isinstance(momentum, Mapping):
         momentum = {table: momentum for table, _ in request.parts}
     for table, value in (momentum or {}).items():

@@ -58,6 +58,29 @@ TEST_F(CApiTest, TheFirstReleasesCallsTrainAPass) {
   EXPECT_THAT(Observe({.name = "s", .dim = 1}, {key}), testing::ElementsAre(testing::FloatEq(-10)));
 }
 
+TEST_F(CApiTest, AScaleThatWasLeftOutIsRefused) {
+  Start(kLockstep);
+  const std::string path = job();
+  auto* worker = Make<paceline_worker>(paceline_connect, path.c_str(), "w", "", 60);
+  const paceline_table_options options{.optimizer = {.kind = PACELINE_SGD, .lr = 1}};
+  auto* dense = Make<paceline_table>(paceline_worker_dense, worker, "d", 1, &options, 60);
+  const paceline_pass pass{.name = "p", .items = 2, .batch = 1};
+  const float one = 1;
+  const paceline_rows rows{dense, nullptr, 0, &one, 1};
+  const paceline_push_options zeroed{};
+  const paceline_tuning tuning{.table = dense};
+  paceline_push_options push{.lr_scale = PACELINE_ZERO_SCALE};
+  while (auto* step = Make<paceline_step>(paceline_worker_next, worker, &pass, true, true, 60)) {
+    paceline_ticket* none = nullptr;
+    ASSERT_EQ(paceline_step_push(step, &rows, 1, &zeroed, &none), PACELINE_INVALID_ARGUMENT);
+    ASSERT_EQ(paceline_step_push_tuned(step, &rows, 1, &push, &tuning, 1, &none),
+              PACELINE_INVALID_ARGUMENT);
+    Make<paceline_ticket>(paceline_step_push, step, &rows, 1, &push);
+    push.lr_scale = 1;
+  }
+  EXPECT_THAT(Observe({.name = "d", .size = 1}), testing::ElementsAre(-1));
+}
+
 TEST_F(CApiTest, APassCanDropItsShortBatch) {
   Start(kLockstep);
   const std::string path = job();
