@@ -84,7 +84,11 @@ class Wanderer(Client):
             self.random.choice([self.meet, self.prefetch, self.poll])()
 
     def stop(self):
-        self.worker.stop_job(timeout=self.random.choice([0, marks.TIMEOUT]))
+        try:
+            self.worker.stop_job(timeout=self.random.choice([0, marks.TIMEOUT]))
+        except paceline.InvalidArgument as error:
+            if "earlier stop" not in str(error):
+                raise
 
     def prefetch(self):
         # The judge takes the reads of even lanes for a shard's own rows, unmended.

@@ -180,3 +180,21 @@ def test_a_second_stop_is_the_same_decision_only_from_a_worker_whose_loop_has_en
             for name, worker in enumerate((first, later)):
                 worker.dense(f"t{name}", 1)
             assert (first.stopped, later.stopped) == (not has_trained, True)
+
+
+def test_a_stopped_worker_must_say_whether_it_stops_the_next_phase(job):
+    paceline.set_mode("async", job)
+    with paceline.connect(job) as first, paceline.connect(job) as second:
+        second.begin().push().wait()
+        first.stop_job()
+        first.clear_stop()
+        first.begin().push().wait()
+        second.tables()
+        with pytest.raises(paceline.InvalidArgument, match=r"clear_stop\(\) first"):
+            second.stop_job()
+        first.tables()
+        assert not first.stopped
+        second.clear_stop()
+        second.stop_job()
+        first.tables()
+        assert first.stopped

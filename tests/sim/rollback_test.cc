@@ -148,6 +148,27 @@ TEST_F(LockstepRollback, DoesNotPartRanksThatPausedTogether) {
   AwaitProgress();
 }
 
+TEST_F(LockstepRollback, BringsARankThatHadSkippedPastTheHorizonToTheClockOfTheOthers) {
+  plan_.bound = kLockstep;
+  plan_.habits.catches_up = true;
+  plan_.settings.set_stuck_timeout(100);
+  Start(5);
+  const SavedJob& saved = SaveAndGoOn();
+  job_->admin().SetMode(3);
+  RunFor(1s);
+  worker(3).StallFor(10s);
+  worker(4).StallFor(3s);
+  RunFor(4s);
+  ASSERT_GT(job_->history().ledger().FindWorker("w4")->next_clock(), ledger().horizon() + 1);
+  RollBackTo(saved);
+  RunFor(1s);
+  EXPECT_EQ(job_->history().ledger().FindWorker("w4")->next_clock(), ledger().minimum());
+  EXPECT_EQ(worker(4).begun(), worker(0).begun());
+  RunFor(6s);
+  AwaitProgress();
+  Observe();
+}
+
 class LateDrop : public Rollback {
  protected:
   // The operator's beats with the drop wait on the way, and the operator gives up.

@@ -288,9 +288,9 @@ class Course:
         """A worker that was left behind has judged an epoch that the others have gone on from."""
         with self._records.within(timeout):
             if self._epochs is not None:
-                if self._epochs.is_behind():
+                if self._epochs.is_behind() or self._worker.stopped:
                     return
-                if (objection := self._epochs.objection_to_stop()) and not self._worker.stopped:
+                if objection := self._epochs.objection_to_stop():
                     raise InvalidArgument(objection)
             self._worker.stop_job(timeout)
 

@@ -12,7 +12,8 @@ namespace paceline {
 //
 // Ranks that decide together each ask for a stop, and a slow one's must not end the loops that the
 // others have begun since. So it only extends the stop that has ended its own loop, to any workers
-// that have connected meanwhile. Every other request is a new stop.
+// that have connected meanwhile. Once those loops have saved a step, it might as well be meant for
+// them, and the ledger refuses it. Every other request is a new stop.
 class Stops {
  public:
   Stops(const JobView& job, const CommandQueue& commands) : job_(job), commands_(commands) {}
@@ -22,6 +23,7 @@ class Stops {
   void OnLoop() { has_looped_ = true; }
 
   bool stopped() const { return Latest() > cleared_; }
+  uint64_t cleared() const { return cleared_; }
   // That includes a stop of its own that has timed out, and has yet to take effect.
   void Clear() {
     const uint64_t latest = std::max(Latest(), commands_.StopsAskedFor());
@@ -35,6 +37,7 @@ class Stops {
     has_asked_ = true;
     pb::Command command;
     command.mutable_stop()->set_seen(job_.ledger.stops() - (extends ? 1 : 0));
+    command.mutable_stop()->set_extends(extends);
     return command;
   }
 

@@ -7,6 +7,16 @@
 #include "core/protocol/ledger/meetings.h"
 
 namespace paceline {
+namespace {
+
+// A death may come of a moment's silence. So it makes no hang of what would otherwise have parked
+// the worker, and kept its seats.
+bool MayHangIn(pb::WorkerBeat::Activity activity, bool in_lockstep) {
+  return activity == pb::WorkerBeat::IN_STEP ||
+         (activity == pb::WorkerBeat::BETWEEN_STEPS && in_lockstep);
+}
+
+}  // namespace
 
 void Usher::Review() {
   std::vector<std::pair<const pb::WorkerRecord*, Client*>> seated;
@@ -47,7 +57,9 @@ pb::Attendance::Presence Usher::Judge(const pb::WorkerRecord& record, const Clie
   // A worker that was declared dead may only be slow, and a reset connection may be made again.
   const Duration patience = FromSeconds(ledger_.state().settings().idle_timeout());
   const auto death = deaths_.find(client.peer);
-  const bool hangs = death != deaths_.end() && !death->second.went_on &&
+  const bool may_hang = record.attendance().evicted_as() == record.member() ||
+                        MayHangIn(client.beat.worker().activity(), ledger_.InLockstep());
+  const bool hangs = may_hang && death != deaths_.end() && !death->second.went_on &&
                      std::ranges::none_of(record.attendance().seats(), IsStaying) &&
                      clients_.hearing().listened() - death->second.at > patience;
   if (hangs || (HasGone(record) && clients_.Silence(client) >= patience)) {

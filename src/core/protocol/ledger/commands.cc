@@ -92,6 +92,8 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
       return note("settings", "set " + command.configure().ShortDebugString());
     case pb::Command::kEvict: {
       const pb::WorkerRecord* worker = FindWorker(command.evict());
+      if (worker != nullptr)
+        NoteEviction(*state_.mutable_workers(workers_by_name_.at(command.evict())));
       if (worker == nullptr || !HasPlace(*worker)) {
         if (worker == nullptr || !IsSeated(*worker)) {
           throw InvalidArgument(fmt::format("no live worker is named '{}'", command.evict()));
@@ -124,6 +126,12 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
                                                   {command.session(), command.pin().base()},
                                                   command.pin().hold() != 0));
     case pb::Command::kStop:
+      if (command.stop().extends() && command.stop().seen() < state_.cleared_stop()) {
+        Refuse(
+            "this worker is still under an earlier stop, after which others have trained again. "
+            "To stop them too, call clear_stop() first. If the call is for that earlier stop, "
+            "make it only while worker.stopped is false");
+      }
       if (state_.rules() >= kRulesWithStoppedMembers)
         state_.set_stopped_member(state_.last_member());
       if (command.stop().seen() < state_.stops()) return;

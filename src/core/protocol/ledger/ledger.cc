@@ -192,6 +192,7 @@ void Ledger::ApplySteps(const pb::Manifest& manifest) {
     state_.set_highest_clock(std::max(state_.highest_clock(), step.clock()));
     state_.set_examples(state_.examples() + step.examples());
     if (step.of_own_batch()) worker.set_own_batch_version(version());
+    state_.set_cleared_stop(std::max(state_.cleared_stop(), step.cleared_stop()));
     if (step.has_pass()) UsePass(worker, step.pass());
   }
 }

@@ -153,6 +153,10 @@ void GiveUp(pb::WorkerRecord& worker) {
   if (IsSeated(worker)) worker.mutable_attendance()->set_given_up_as(worker.member());
 }
 
+void NoteEviction(pb::WorkerRecord& worker) {
+  if (IsSeated(worker)) worker.mutable_attendance()->set_evicted_as(worker.member());
+}
+
 // A rollback ends every membership, and says nothing of a worker's health.
 bool WasDeclaredDead(const pb::WorkerRecord& worker) {
   return (worker.state() == pb::WorkerRecord::DEAD && !worker.rolled_back()) ||
@@ -172,6 +176,7 @@ void MoveSeats(pb::LedgerState& state, pb::WorkerRecord& worker, pb::Attendance 
     });
   }
   moved.set_given_up_as(worker.attendance().given_up_as());
+  moved.set_evicted_as(worker.attendance().evicted_as());
   *worker.mutable_attendance() = std::move(moved);
 }
 

@@ -29,6 +29,7 @@ bool HasSeatThatIs(pb::Seat::Stage stage, const pb::Attendance& attendance);
 bool IsSeated(const pb::WorkerRecord& worker);
 // From now on its barriers treat it as declared dead, whatever has ended its membership.
 void GiveUp(pb::WorkerRecord& worker);
+void NoteEviction(pb::WorkerRecord& worker);
 bool WasDeclaredDead(const pb::WorkerRecord& worker);
 
 // `worker` is one of the state's.

@@ -218,6 +218,11 @@ void Ledger::BeginRollback(const pb::Command::Restore& restore, RoundEffect& eff
   SetMode(RangeOf(*saved.schedule().rbegin()));
 
   TakeOver(saved, effect);
+  // A worker that has skipped past the horizon cannot rejoin lower, so all others come up to it.
+  for (const pb::WorkerRecord& worker : state_.workers()) {
+    if (state_.rules() >= kRulesWithEvenRejoins)
+      state_.set_minimum(std::max(state_.minimum(), worker.next_clock()));
+  }
   effect.cleared = TrainingClock();
   state_.set_archived_workers(saved.archived_workers());
   if (!state_.marks().empty()) VoidLookups(effect);

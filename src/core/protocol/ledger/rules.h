@@ -78,6 +78,8 @@ constexpr uint32_t kRulesWithLateSharing = 9;
 constexpr uint32_t kRulesWithExportableNames = 9;
 // The momentum of SGD and RMSprop spreads old gradients over more clocks.
 constexpr uint32_t kRulesWithLedBuffers = 9;
+// After a rollback, all workers rejoin at one clock, however far some had skipped.
+constexpr uint32_t kRulesWithEvenRejoins = 9;
 constexpr uint32_t kRules = 9;
 
 }  // namespace paceline
