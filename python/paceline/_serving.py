@@ -26,7 +26,7 @@ class Model(Closable[Catalog]):
     _KIND = "model"
 
     def __init__(self, handle: _native.Handle) -> None:
-        super().__init__(_LocalCatalog("model_table", handle))
+        super().__init__(_LocalCatalog("model_table", handle, is_fixed=True))
         version, serial = ctypes.c_uint64(), ctypes.c_uint64()
         _native.call("model_version", handle.pointer, ctypes.byref(version))
         _native.call("model_serial", handle.pointer, ctypes.byref(serial))

@@ -1,7 +1,7 @@
 """Tables, and the arrays that go to them."""
 
 import ctypes
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
 from operator import mul
@@ -31,8 +31,10 @@ class Table:
 class Catalog:
     """The tables that one connection has declared or looked up."""
 
-    def __init__(self, look_up: str, connection: _native.Handle) -> None:
-        self._look_up, self.connection = look_up, connection
+    def __init__(self, look_up: str, connection: _native.Handle, is_fixed: bool = False) -> None:
+        """Unless it `is_fixed`, a name may go to another table, by a drop or a rollback."""
+        self._look_up, self.connection, self._is_fixed = look_up, connection, is_fixed
+        self._epochs: dict[str, int] = {}  # In which each name was last found.
         self._tables: dict[str, Table] = {}
         self._handles: list[_native.Handle] = []
         self.addresses: dict[str, int | None] = {}  # Of the handles, by table name.
@@ -55,14 +57,42 @@ class Catalog:
         """Whether one of them has another shape by now."""
         return [self.look_up(table.name, timeout) for table in tables] != tables
 
+    def epoch(self) -> int:
+        """It rises whenever the library hears that a name may have lost its table."""
+        epoch = ctypes.c_uint64()
+        if not self._is_fixed:
+            _native.call(f"{self._look_up}_epoch", self.connection.pointer, ctypes.byref(epoch))
+        return epoch.value
+
+    def identify(self, name: str) -> int:
+        """Takes the table that the library knows by that name, and never waits.
+
+        It gives the version that declared it, which no other table of the name has, or else 0.
+        """
+        declared_at, text = ctypes.c_uint64(), _convert.text("a table, if not a Table,", name)
+        arguments = self.connection.pointer, text, ctypes.byref(declared_at)
+        if handle := _native.Handle(f"{self._look_up}_if_known", *arguments):
+            self.add(name, handle)
+        return declared_at.value
+
     def find(self, table: Table | str, timeout: float | None = None) -> Table:
+        return self._find(table, self.epoch(), timeout)
+
+    def find_all(self, tables: Iterable[Table | str], timeout: float | None) -> list[Table]:
+        epoch = self.epoch()
+        return [self._find(table, epoch, timeout) for table in tables]
+
+    def _find(self, table: Table | str, epoch: int, timeout: float | None) -> Table:
         name = table.name if isinstance(table, Table) else table
-        known = self._tables.get(name) if isinstance(name, str) else None
-        if known is not None and (known is table or name is table or known == table):
-            return known
-        known = self.look_up(name, timeout)
+        if not isinstance(name, str) or self._epochs.get(name) != epoch:
+            if self._is_fixed or not self.identify(name):
+                self.look_up(name, timeout)
+            self._epochs[name] = epoch
+        known = self._tables[name]
         if isinstance(table, Table) and (table.dim, table.size) != (known.dim, known.size):
-            raise InvalidArgument(f"this job has {known}, not {table}")
+            known = self.look_up(name, timeout)
+            if (table.dim, table.size) != (known.dim, known.size):
+                raise InvalidArgument(f"this job has {known}, not {table}, which has another shape")
         return known
 
     def _fetch(self, name: bytes, timeout: float | None) -> _native.Handle:
@@ -180,12 +210,12 @@ class Request:
         convert: Callable[[Table, Any], Arrays],
     ) -> "Request":
         if isinstance(given, Packed):
-            tables = [catalog.find(table, timeout) for table in given.tables]
+            tables = catalog.find_all(given.tables, timeout)
             places = given.places([it.dim for it in tables], [it.size for it in tables])
             return cls(catalog, tables, [(count,) for count in given.counts], [given], places)
         if not isinstance(given, Mapping):
             raise InvalidArgument(f"expected a dict keyed by table, not {type(given).__name__}")
-        tables = [catalog.find(table, timeout) for table in given]
+        tables = catalog.find_all(given, timeout)
         arrays = list(map(convert, tables, given.values()))
         shapes = [() if each.keys is None else each.keys.shape for each in arrays]
         return cls(catalog, tables, shapes, arrays, [each.places() for each in arrays])

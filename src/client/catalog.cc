@@ -52,6 +52,8 @@ void DeclareTable(Driver& driver, const TableRows& start, Deadline deadline,
   } else if (has_rows) {
     upload = SplitUpload({&start, 1}, driver.config().shards);
   }
+  // The table that this client knows may have been dropped since its last view.
+  if (driver.FindTable(TableIdOf(spec.name())) != nullptr) driver.Barrier(deadline);
   const pb::TableSpec* known = driver.FindTable(TableIdOf(spec.name()));
   if (known != nullptr && google::protobuf::util::MessageDifferencer::Equivalent(*known, spec))
     return;
@@ -87,11 +89,21 @@ const pb::TableRecord& RecordOf(const Session& session, std::string_view name) {
   return *record;
 }
 
+std::optional<KnownTable> FindKnownTable(Driver& driver, std::string_view name) {
+  return driver.With([&](const Session& session) -> std::optional<KnownTable> {
+    const pb::TableRecord* record = session.RecordOf(TableIdOf(name));
+    if (record == nullptr || record->loader() != 0) return std::nullopt;
+    return KnownTable{TableOf(record->spec()), session.DeclaredAt(TableIdOf(name))};
+  });
+}
+
+Version TableEpoch(Driver& driver) {
+  return driver.With([](const Session& session) { return session.view().reshaped_at(); });
+}
+
 Table LookUpTable(Driver& driver, std::string_view name, Deadline deadline) {
-  if (driver.FindTable(TableIdOf(name)) == nullptr) {
-    driver.Barrier(deadline);
-    AwaitWhole(driver, name, deadline);
-  }
+  driver.Barrier(deadline);
+  AwaitWhole(driver, name, deadline);
   const pb::TableSpec* spec = driver.FindTable(TableIdOf(name));
   if (spec == nullptr) ThrowUnknown(name);
   return TableOf(*spec);

@@ -21,7 +21,12 @@ std::vector<TableInfo> ListTables(Driver& driver, Deadline deadline);
 // Under the driver's lock. Throws InvalidArgument if the table has been dropped.
 const pb::TableRecord& RecordOf(const Session& session, std::string_view name);
 
-// These throw InvalidArgument if the job has no such table. The first waits while it is loaded.
+// See Worker::table_if_known and Worker::table_epoch.
+std::optional<KnownTable> FindKnownTable(Driver& driver, std::string_view name);
+Version TableEpoch(Driver& driver);
+
+// These throw InvalidArgument if the job has no such table. The first asks the job, and waits while
+// the table is loaded.
 Table LookUpTable(Driver& driver, std::string_view name, Deadline deadline);
 const pb::TableSpec& SpecOf(Driver& driver, const Table& table);
 double RateOf(Driver& driver, const Table& table, Clock clock);

@@ -142,6 +142,12 @@ Table Observer::table(std::string_view name, Timeout timeout) {
   return LookUpTable(state_->driver, name, DeadlineAfter(timeout));
 }
 
+std::optional<KnownTable> Observer::table_if_known(std::string_view name) const {
+  return FindKnownTable(state_->driver, name);
+}
+
+uint64_t Observer::table_epoch() const { return TableEpoch(state_->driver); }
+
 std::vector<TableInfo> Observer::tables(Timeout timeout) {
   return ListTables(state_->driver, DeadlineAfter(timeout));
 }

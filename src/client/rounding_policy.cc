@@ -39,10 +39,23 @@ std::string FormatBits(Bits bits) {
   return bits == Bits::kAuto ? "auto" : std::to_string(static_cast<int>(bits));
 }
 
+// A worker goes on through a rollback by itself, so the bits that it has asked for outlast one.
+RoundingPolicy::Choice& RoundingPolicy::ChoiceFor(const Session& session,
+                                                  const std::string& table) {
+  Choice& choice = choices_[table];
+  const Version declared_at = session.DeclaredAt(TableIdOf(table));
+  if (declared_at == choice.declared_at || declared_at == 0) return choice;
+  if (choice.declared_at != 0 && declared_at > session.view().rolled_back_at())
+    choice.bits = Bits::k32;
+  choice.declared_at = declared_at;
+  choice.is_trained = false;
+  return choice;
+}
+
 void RoundingPolicy::Set(const std::string& table, Bits bits) {
   ParseBits(FormatBits(bits));  // The C API can give any number.
-  driver_.With([&](Session&) {
-    Choice& choice = choices_[table];
+  driver_.With([&](const Session& session) {
+    Choice& choice = ChoiceFor(session, table);
     if (std::exchange(choice.bits, bits) != bits) choice.is_trained = false;
   });
 }
@@ -56,9 +69,19 @@ void RoundingPolicy::MarkPush(std::span<TableRows> tables, const OpenStep& step)
   driver_.With([&](const Session& session) {
     const Bits automatic = RoundsByItself(session, step) ? Bits::k8 : Bits::k32;
     for (TableRows& table : tables) {
-      Choice& choice = choices_[table.spec->name()];
-      table.coarsest = Coarsest(*table.spec, choice.bits, automatic);
-      choice.is_trained |= table.lr > 0 && !table.values.empty();
+      table.coarsest =
+          Coarsest(*table.spec, ChoiceFor(session, table.spec->name()).bits, automatic);
+    }
+  });
+}
+
+void RoundingPolicy::NotePush(std::span<const TableRows> tables, const OpenStep& step) {
+  driver_.With([&](const Session& session) {
+    for (const TableRows& table : tables) {
+      const std::string& name = table.spec->name();
+      if (table.lr > 0 && !table.values.empty() &&
+          !session.DroppedAfter(TableIdOf(name), step.version))
+        ChoiceFor(session, name).is_trained = true;
     }
   });
 }
@@ -70,7 +93,7 @@ bool RoundingPolicy::MarkRead(std::span<TableKeys> tables, const OpenStep& step)
     const Bits automatic = RoundsByItself(session, step) ? Bits::k16 : Bits::k32;
     bool is_finer = false;
     for (TableKeys& table : tables) {
-      Choice& choice = choices_[table.spec->name()];
+      Choice& choice = ChoiceFor(session, table.spec->name());
       // A table that is not trained may hold data, such as ids, which must keep every digit.
       table.coarsest =
           Coarsest(*table.spec, choice.bits, choice.is_trained ? automatic : Bits::k32);

@@ -25,16 +25,20 @@ class RoundingPolicy {
   void Set(const std::string& table, Bits bits);
 
   void MarkPush(std::span<TableRows> tables, const OpenStep& step);
+  // Once the push has been taken, and its rows have their rates.
+  void NotePush(std::span<const TableRows> tables, const OpenStep& step);
   // Returns whether a table is now read more exactly than before, so that kept rows will not do.
   [[nodiscard]] bool MarkRead(std::span<TableKeys> tables, const OpenStep& step);
 
  private:
   struct Choice {
+    Version declared_at = 0;  // Of the table that it is for.
     Bits bits = Bits::k32;
     bool is_trained = false;  // This worker has pushed to it since, at a rate above 0.
     Encoding last_read = Encoding::kFloat32;
   };
 
+  Choice& ChoiceFor(const Session& session, const std::string& table);
   bool RoundsByItself(const Session& session, const OpenStep& step) const;
 
   Driver& driver_;

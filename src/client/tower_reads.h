@@ -33,7 +33,8 @@ class TowerReads {
   StepReader& reader_;
   HintMaker hint_maker_;
   bool asks_for_previews_ = false;
-  std::set<TableId> pushed_;  // Of the tables under an optimizer, by the last step.
+  std::set<TableId> pushed_;  // The tables that the last step has trained,
+  Version pushed_in_ = 0;     // and their epoch.
 };
 
 }  // namespace paceline

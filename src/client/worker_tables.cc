@@ -209,6 +209,12 @@ Table Worker::table(std::string_view name, Timeout timeout) {
   return LookUpTable(state_->driver, name, DeadlineAfter(timeout));
 }
 
+std::optional<KnownTable> Worker::table_if_known(std::string_view name) const {
+  return FindKnownTable(state_->driver, name);
+}
+
+uint64_t Worker::table_epoch() const { return TableEpoch(state_->driver); }
+
 std::vector<TableInfo> Worker::tables(Timeout timeout) {
   state_->With([](Membership&) {});
   return ListTables(state_->driver, DeadlineAfter(timeout));

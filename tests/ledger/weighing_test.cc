@@ -116,6 +116,22 @@ TEST_F(Weighing, EachTableGetsTheMeanOfItsStepsTunings) {
   EXPECT_EQ(scale.tables.at(TableIdOf("2")).lr, 0.25);
 }
 
+TEST_F(Weighing, AStepForADroppedTableDoesNotCountForTheNextOfItsNumber) {
+  Begin(kLockstep, {"a", "b"});
+  DeclareTables(1);
+  const Version before = ledger_.version();
+  Command().set_drop("0");
+  Commit();
+  DeclareTables(1);
+  pb::Step& old = Push("a", 3, {0});
+  old.set_seen_version(before);
+  old.set_lr_scale(100);
+  Push("b", 1, {0}).set_seen_version(ledger_.version());
+  const TableScale scale = Weigh().tables.at(TableIdOf("0"));
+  EXPECT_EQ(scale.examples, 1);
+  EXPECT_EQ(scale.lr, 2);
+}
+
 TEST_F(Weighing, AnEmptyStepTrainsNothing) {
   Begin(kAsync, {"a"});
   DeclareTables(1);

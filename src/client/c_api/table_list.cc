@@ -32,6 +32,12 @@ const pl::NamedOptimizer& OptimizerOf(const pl::TableInfo& info) {
   return std::get<pl::NamedOptimizer>(info.options.optimizer);
 }
 
+void Give(const std::optional<pl::KnownTable>& known, uint64_t* declared_at,
+          paceline_table** table) {
+  *table = known ? new paceline_table(known->table) : nullptr;
+  *declared_at = known ? known->declared_at : 0;
+}
+
 }  // namespace
 
 paceline_table_list::paceline_table_list(std::vector<pl::TableInfo> tables)
@@ -52,6 +58,25 @@ paceline_result paceline_observer_tables(paceline_observer* observer, double tim
                                          paceline_table_list** tables) {
   return Guard(
       [&] { *tables = new paceline_table_list(observer->object.tables(Seconds(timeout))); });
+}
+
+paceline_result paceline_worker_table_if_known(const paceline_worker* worker, const char* name,
+                                               uint64_t* declared_at, paceline_table** table) {
+  return Guard([&] { Give(worker->object.table_if_known(name), declared_at, table); });
+}
+
+paceline_result paceline_worker_table_epoch(const paceline_worker* worker, uint64_t* epoch) {
+  return Guard([&] { *epoch = worker->object.table_epoch(); });
+}
+
+paceline_result paceline_observer_table_if_known(const paceline_observer* observer,
+                                                 const char* name, uint64_t* declared_at,
+                                                 paceline_table** table) {
+  return Guard([&] { Give(observer->object.table_if_known(name), declared_at, table); });
+}
+
+paceline_result paceline_observer_table_epoch(const paceline_observer* observer, uint64_t* epoch) {
+  return Guard([&] { *epoch = observer->object.table_epoch(); });
 }
 
 paceline_result paceline_table_list_size(const paceline_table_list* tables, size_t* size) {

@@ -15,7 +15,6 @@ Cause: a pb::Step names its tables and tunings by number (src/client/tunings.cc)
   counts it for `new`.
 """
 
-# Open: wrong answer.
 import time
 
 import numpy as np

@@ -11,7 +11,6 @@ Cause: src/client/step.cc:Step::push calls RoundingPolicy::MarkPush, which asks 
   before ApplyTunings has set that rate.
 """
 
-# Open: wrong answer.
 import time
 
 import torch

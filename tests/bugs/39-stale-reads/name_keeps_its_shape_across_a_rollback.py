@@ -14,7 +14,6 @@ Cause: python/paceline/_table.py, Catalog.find keeps a name's shape. Only _Reade
   _observer.py refreshes it.
 """
 
-# Open: broken promise.
 import tempfile
 
 import paceline

@@ -14,7 +14,6 @@ Cause: src/client/rounding_policy.cc. `Choice::is_trained` is kept by the table'
   a drop.
 """
 
-# Open: wrong answer.
 import subprocess
 import sys
 

@@ -24,12 +24,14 @@ struct AlikeSteps {
   double scaled_weight = 0;
   uint32_t steps = 0;
 };
-using Likeness = std::tuple<Clock, std::optional<std::string_view>, std::vector<std::string>>;
+using Likeness =
+    std::tuple<Clock, std::optional<std::string_view>, std::vector<std::string>, Version>;
 using StepsByLikeness = std::map<Likeness, AlikeSteps>;
 
-Likeness LikenessOf(const pb::Step& step) {
+Likeness LikenessOf(const pb::Step& step, const pb::LedgerState& state) {
   Likeness likeness;
-  auto& [clock, tables, tunings] = likeness;
+  auto& [clock, tables, tunings, numbered_at] = likeness;
+  numbered_at = std::min(step.seen_version(), state.reshaped_at());
   clock = step.clock();
   if (step.has_tables()) tables = step.tables();
   for (const pb::Tuning& tuning : step.tunings()) tunings.push_back(tuning.SerializeAsString());
@@ -119,7 +121,7 @@ RoundScale WeighRound(const Ledger& ledger, const pb::Manifest& manifest, FleetD
     const auto weight = static_cast<double>(WeightOf(step, state.shards()));
     if (weight == 0) continue;
     total += weight;
-    AlikeSteps& alike = steps.try_emplace(LikenessOf(step), AlikeSteps{&step}).first->second;
+    AlikeSteps& alike = steps.try_emplace(LikenessOf(step, state), AlikeSteps{&step}).first->second;
     alike.weight += weight;
     ++alike.steps;
     alike.scaled_weight += weight * (step.has_lr_scale() ? step.lr_scale() : 1);

@@ -20,6 +20,8 @@ void ForEachPushedTable(const pb::LedgerState& state, const pb::Step& step, cons
   const auto visit_known = [&](uint32_t number) {
     if (number >= count) return;
     const pb::TableRecord& table = state.tables(static_cast<int>(number));
+    // A later table may have taken the number of one that was dropped.
+    if (step.seen_version() != 0 && table.declared_version() > step.seen_version()) return;
     if (!IsDropped(table)) visit(number, table);
   };
   if (step.has_tables()) return ForEachTable(step.tables(), visit_known);
