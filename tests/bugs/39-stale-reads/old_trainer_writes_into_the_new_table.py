@@ -11,7 +11,6 @@ Cause: python/paceline/torch/model/mirror.py:Mirror._follow_rollback compares th
   job's description only after a rollback. Readers do so at each version.
 """
 
-# Open: wrong answer.
 import math
 import time
 

@@ -12,7 +12,6 @@ Cause: python/paceline/torch/state/progress.py:Progress.await_others_batches wai
   and end_loop pins the model at once.
 """
 
-# Open: wrong answer.
 import os
 import sys
 import time

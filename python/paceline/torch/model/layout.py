@@ -153,8 +153,6 @@ class Layout:
         self._describe_dropped(worker)
         self._declarer.declare(worker, rule_of, options)
         self._created.update(self.absent)
-        for table in (TABLE, *self.inventory.tables()):
-            worker.table(table)  # A closed worker can still write to those that it knows.
 
     def atoms_of(self, table: str) -> Iterator[Atom]:
         """The model's values in pieces, for a table that was there. Assign them in order."""
@@ -222,6 +220,17 @@ class Layout:
             "the job", "It was rolled back to another model: make a new optimizer with strict=False"
         )
         Kept(TABLE).declare(worker)  # A checkpoint of release 0.2.0 lacks it.
+
+    def require_fit(self, tables: Iterable[str], timeout: float | None) -> None:
+        """Of tables that have been dropped, and perhaps made again by another model."""
+        stored = Stored.in_job(self._observer, timeout)
+        mismatched = compare(self.inventory, stored).mismatched
+        missing = [it for it in tables if it not in stored.tables]
+        Misfit(missing, [], {it: mismatched[it] for it in tables if it in mismatched}).refuse(
+            "the job",
+            "This model's table was dropped. Start the script again, with the model that the job "
+            "is to train",
+        )
 
     def _judge(self) -> Misfit:
         misfit, model = compare(self.inventory, self._stored, takes_left=True), self._stored.model

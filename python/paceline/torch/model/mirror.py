@@ -14,7 +14,9 @@ from paceline._errors import InvalidArgument
 from paceline.torch.model.carried import Carried, Progress
 from paceline.torch.model.counts import require_exact_counts
 from paceline.torch.model.expiry import Expiry
+from paceline.torch.model.identities import Identities
 from paceline.torch.model.inventory import outline
+from paceline.torch.model.late_steps import LateSteps
 from paceline.torch.model.layout import (
     Layout,
     new_stamp,
@@ -22,6 +24,7 @@ from paceline.torch.model.layout import (
     rolled_back_past_tables,
 )
 from paceline.torch.model.loader import Loader
+from paceline.torch.model.pin import Pin
 from paceline.torch.model.rounding import Rounding
 from paceline.torch.tables.gradient import Part
 
@@ -52,6 +55,9 @@ class Mirror(Loader):
         self._put_aside: _OpenStep | None = None
         self._carried = Carried(self._weights.dense, layout.inventory.merges)
         self._expiry, self._outline = Expiry(self.model, worker), outline(self.model)
+        self.late_steps = LateSteps()
+        self._written = Identities(layout, worker._catalog)
+        self._pinned = Identities(layout, observer._held()[1])
         self.show_newest(discard=True)
         _unsaved.watch(self)
 
@@ -75,6 +81,7 @@ class Mirror(Loader):
     def begin(self, step: paceline.Step, timeout: float | None = None) -> None:
         with self._turn():
             self._follow_rollback(timeout)
+            self._follow_tables(timeout)
             # Without a pin, the script can only have replaced a buffer since the last push.
             self._require_unchanged(self._weights.dense.names if self.pin else self._carried.names)
             self._timeout, self.runs_freely = timeout, step.bound != 0
@@ -137,6 +144,17 @@ class Mirror(Loader):
 
     # Outside a step.
 
+    def freshen(self) -> None:
+        with self._lock:
+            is_in_use = self._is_busy or self.is_editing or self.is_copying or self.has_open_step
+            if self.pin is not None and not is_in_use:
+                self.late_steps.catch_up(self._move_to_newest)
+            super().freshen()
+
+    def _move_to_newest(self) -> None:
+        with self._turn():
+            self._pin_newest(keep_changes=True)
+
     def show_newest(self, discard: bool = False) -> None:
         with self._turn():
             if discard:
@@ -163,6 +181,7 @@ class Mirror(Loader):
         """What gives the job this model, if it is still at the pinned version."""
         with self._turn():
             self._require_copies_unchanged()
+            self._follow_tables(self._timeout)
             require_exact_counts(self._layout.inventory)
             atoms = self._weights.changes()
         return [*atoms, new_stamp()] if atoms else []
@@ -223,6 +242,18 @@ class Mirror(Loader):
         """It asks the job, since the servers may lack a table before the worker hears why."""
         if assign_if(self.worker, [], Condition(self._rolled_back_at), self._timeout).conflict:
             raise rolled_back_past_tables()
+
+    def _newest(self, averaged: bool) -> Pin:
+        pin = super()._newest(averaged)
+        with self.blaming_rollback():
+            self._pinned.follow(self._timeout)
+        return pin
+
+    def _follow_tables(self, timeout: float | None) -> None:
+        with self.blaming_rollback():
+            if self._written.follow(timeout):
+                self._stamp = None
+                self.rounding.forget()
 
     def _follow_rollback(self, timeout: float | None) -> None:
         if (rolled_back_at := self.worker.rolled_back_at) != self._rolled_back_at:

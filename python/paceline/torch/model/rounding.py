@@ -24,6 +24,10 @@ class Rounding:
         self._trained = set(names)
         self._rounded = set()
 
+    def forget(self) -> None:
+        """A table that is declared again has no bits of the last one's."""
+        self.set_trained(self._trained, self._rounded)
+
     def follow_freezing(self) -> None:
         with plain():
             rounded = {name for name in self._trained if self._weights[name].requires_grad}

@@ -68,6 +68,7 @@ class Progress:
 
     def count_from(self, place: Place, stage: Stage) -> None:
         self._meeting.go_to(place, stage)
+        self._mirror.late_steps.expect(False)
         self.has_own_batches, self._data, self._finished_pass = False, None, None
         self._scoring, self._has_sat_out, self._mirror.before_next_version = 0, False, None
 
@@ -88,6 +89,7 @@ class Progress:
             self.edit_under_way.await_release()
         self._workers = workers
         self._unrepeated.pop(data.name, None)
+        self._mirror.late_steps.expect(False)
         if self.may_only_score(data):
             self._scoring += 1
             self._meeting.announce(Stage.JUDGING)
@@ -185,11 +187,18 @@ class Progress:
                 is_own = self._data == Data(None)
                 self._meeting.await_others(Stage.RAN_OUT if is_own else Stage.JUDGING)
 
+        if self.is_open:
+            self._expect_late_steps()
         if self.is_open and self.epoch and not self._scoring:
             self._mirror.outdate(await_others)
 
+    def _expect_late_steps(self) -> None:
+        self._mirror.late_steps.expect(self.has_own_batches and self.epoch is None)
+
     def release_others(self, is_last_chance: bool = False) -> bool:
         """As the script waits for them in a way of its own. False if it is too soon to tell."""
+        if is_last_chance:
+            self._mirror.late_steps.note_barrier()
         ticket = self._mirror.ticket
         if self._mirror.before_next_version is None or self._has_lost_its_last_step():
             return True
@@ -234,6 +243,7 @@ class Progress:
         """Its batches have run out. The model then stands at a version that has all its steps."""
         records, data = self._records, self._data
         self._mirror.show_newest()
+        self._expect_late_steps()
         self._rollbacks.note_steps()
         self.is_replay = not self.steps
         if data is not None and data.name is not None and not records.worker.stopped:

@@ -1,0 +1,54 @@
+"""A model does not go on with what a barrier or a drop has outdated."""
+
+import pytest
+import torch
+from tables_support import sgd
+from torch import nn
+
+import paceline
+import paceline.torch as pt
+
+
+class Counter:
+    """Its first row counts the job's steps."""
+
+    def __init__(self, worker, rows=4):
+        self.model = pt.convert(nn.Sequential(nn.Embedding(rows, 1, _weight=torch.zeros(rows, 1))))
+        undamped = {"reduction": "sum", "age_aware": False}
+        self.optimizer = pt.Optimizer(sgd(self.model, lr=1), self.model, worker, **undamped)
+
+    def train(self, steps):
+        for _ in self.optimizer.steps(range(steps)):
+            (-self.model(torch.tensor([0])).sum()).backward()
+            self.optimizer.step()
+
+    def saved(self):
+        return self.model.state_dict()["0.weight"][0].item()
+
+
+def test_a_barrier_after_own_batches_brings_the_others_later_steps(job, worker):
+    paceline.set_mode("async", job)
+    (first := Counter(worker)).train(2)
+    with paceline.connect(job) as other:
+        Counter(other).train(3)
+    assert first.saved() == 2
+    worker.barrier("end", 1)
+    assert first.saved() == 5
+
+
+@pytest.mark.parametrize("rows", [2, 4, 8])
+def test_a_table_that_is_made_again_is_used_only_if_it_fits(job, worker, rows):
+    paceline.set_mode("async", job)
+    (old := Counter(worker)).train(2)
+    paceline.drop_table("0.weight", job)
+    with paceline.connect(job) as other:
+        Counter(other, rows).train(3)
+    worker.tables()
+    if rows == 4:
+        old.train(1)
+        assert old.saved() == 4
+        return
+    for use in (old.optimizer.refresh, lambda: old.train(1)):
+        with pytest.raises(ValueError, match="does not fit"):
+            use()
+    assert paceline.observe(job).read({"0.weight": [0]})["0.weight"] == 3
