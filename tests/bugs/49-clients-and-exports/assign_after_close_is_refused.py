@@ -12,7 +12,6 @@ Cause: python/paceline/_table.py, Catalog.find looks an unknown name up through 
   connection.
 """
 
-# Open: broken promise.
 import paceline
 
 from verdict import CONTROL, conclude
