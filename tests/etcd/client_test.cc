@@ -61,6 +61,20 @@ TEST_F(EtcdTest, SwapsOnlyTheExpectedValueAndTellsWhatIsThere) {
   EXPECT_EQ(etcd.Read("other"), "");
 }
 
+TEST_F(EtcdTest, TellsTheTimeOfItsSyncsAndMovesItsLead) {
+  EtcdClient etcd(options_);
+  EXPECT_GT(etcd.Syncs().time, 0s);
+  for (size_t successor = 0; successor < 2; ++successor) {
+    EXPECT_TRUE(Eventually([&] {
+      // A member that does not lead refuses, and the next is asked.
+      return UntilAnswered([&] {
+        etcd.MoveLeader(etcd.Health(successor).member);
+        return etcd.Health(successor).is_leader;
+      });
+    }));
+  }
+}
+
 TEST_F(EtcdTest, ACommitDoesNotWriteTheSlotMapAgain) {
   const auto ask = [](auto request) {
     std::promise<RecordAnswer> answer;

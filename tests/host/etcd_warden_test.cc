@@ -139,9 +139,9 @@ TEST_F(Warden, AHostWithOtherMembersInItsJobFileStartsNothing) {
 
 TEST_F(Warden, AMemberThatRunsIsReplacedOnlyIfTheOthersCanSpareIt) {
   RunAndBeLed();
-  warden_.Redial();
+  warden_.OnFilesLost();
   EXPECT_EQ(Decide(kLed, {}).action, kWait);
-  warden_.Redial();
+  warden_.OnFilesLost();
   EXPECT_EQ(Decide(kLed, kLed).action, kJoin);
 
   warden_.OnHealth({}, now_);

@@ -88,6 +88,15 @@ TEST_F(EtcdFiles, SwapsThatFailedAreNotTheRecord) {
   EXPECT_EQ(Floor().cluster, etcd_.cluster());
 }
 
+TEST_F(EtcdFiles, AReadThroughTheLogIsLoggedAndIsNobodysRecord) {
+  CommitUpTo(5);
+  const uint64_t syncs = etcd_.Syncs().count;
+  EXPECT_EQ(etcd_.ReadThroughLog(RecordKeyOf(id())), RecordAt(5));
+  EXPECT_GT(etcd_.Syncs().count, syncs);
+  EXPECT_EQ(Floor().record, RecordAt(5));
+  EXPECT_EQ(ReadMemberFiles(member().data_dir, id()).other_key, "");
+}
+
 TEST_F(EtcdFiles, ANewClusterIsGivenTheRecordAndTheOldFilesGo) {
   CommitUpTo(5);
   const uint64_t before = etcd_.cluster();

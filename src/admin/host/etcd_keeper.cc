@@ -79,6 +79,7 @@ void EtcdKeeper::Keep(const std::stop_token& stop) {
 
 void EtcdKeeper::Tend(const Job& job) {
   warden_.set_roster(RosterOf(job));
+  if (relay_) relay_->Update(job);
   WatchProcess(job);
   if (warden_.ShouldOffer(Time::clock::now())) {
     Publish();
@@ -107,7 +108,6 @@ void EtcdKeeper::Tend(const Job& job) {
         member_.data_dir.string());
   }
   if (ordered_to_go_on_.exchange(false)) warden_.GoOn(now);
-  if (links_.ShouldRedial(IndexOf(member_, job), survey, now) && !leads_) warden_.Redial();
   const EtcdDecision decision = warden_.Decide(survey, now);
   if (decision.action == EtcdDecision::kWait)
     return Say(warden_.standing().led ? "is part of a majority" : WhyItWaits(job, survey));
@@ -124,7 +124,6 @@ void EtcdKeeper::WatchProcess(const Job& job) {
   }
   std::optional<RecordFloor> read;
   const EtcdHealth health = client_->Health(0);
-  leads_ = health.is_leader;
   try {
     if (health.has_leader && carried_over_) read = ReadRecord(job, *client_);
     if (health.has_leader && (!read || read->record.empty()))
@@ -135,7 +134,7 @@ void EtcdKeeper::WatchProcess(const Job& job) {
   if (read) {
     if (!std::exchange(carried_over_, true)) pace_ = {};
     // Etcd would go on for a while with files that were deleted under it.
-    if (!HasEtcdLog(member_.data_dir)) warden_.Redial();
+    if (!HasEtcdLog(member_.data_dir)) warden_.OnFilesLost();
   }
   warden_.OnHealth(std::move(read), Time::clock::now());
 }
@@ -177,7 +176,7 @@ void EtcdKeeper::Start(const Job& job, const EtcdDecision& decision,
                        const std::vector<std::string>& flags) {
   client_.emplace(EtcdOptions{{"https://" + member_.address}, job.etcd.tls, kPeriod});
   carried_over_ = false;
-  process_ = Process::Spawn(EtcdLaunch(job, member_, flags));
+  process_ = Process::Spawn(relay_.emplace(job, member_).LaunchBehind(job, member_, flags));
   spdlog::info("started {} as process {}", member_.name, process_->pid());
   warden_.OnStarted(decision, RandomId(), Time::clock::now());
   Publish();
@@ -186,6 +185,7 @@ void EtcdKeeper::Start(const Job& job, const EtcdDecision& decision,
 void EtcdKeeper::Kill() {
   if (!process_) return;
   std::exchange(process_, std::nullopt)->Kill();
+  relay_.reset();
   warden_.OnEnded();
   Publish();
 }

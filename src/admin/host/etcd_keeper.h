@@ -6,12 +6,12 @@
 #include <string>
 #include <thread>
 
+#include "admin/host/etcd_relay.h"
 #include "admin/local_cluster/etcd_folder.h"
 #include "admin/process/process.h"
 #include "admin/process/restart_pace.h"
 #include "admin/standing/standing_exchange.h"
 #include "core/protocol/hosts/etcd_warden.h"
-#include "core/protocol/hosts/link_watch.h"
 
 namespace paceline {
 
@@ -53,11 +53,10 @@ class EtcdKeeper {
   EtcdFolder folder_;
   EtcdWarden warden_;
   std::optional<Process> process_;
-  std::optional<EtcdClient> client_;  // Of that process.
-  bool carried_over_ = false;         // Into the cluster of that process.
-  bool leads_ = false;
+  std::optional<EtcdRelay> relay_;  // Of that process, as is the next.
+  std::optional<EtcdClient> client_;
+  bool carried_over_ = false;  // Into the cluster of that process.
   bool has_warned_ = false;
-  LinkWatch links_;
   std::vector<size_t> unheard_;
   RestartPace pace_;
   std::string last_said_;

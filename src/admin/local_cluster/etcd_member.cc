@@ -86,7 +86,7 @@ std::vector<std::string> FoundingFlags(const Job& job, uint64_t founding) {
 }
 
 std::vector<std::string> AddAfresh(const Job& job, const EtcdMemberSpec& member, EtcdClient& etcd) {
-  etcd.Read("paceline");  // Proves a majority, and that the list below is current.
+  etcd.ReadThroughLog("paceline");  // Proves a majority, and that the list below is current.
   std::vector<EtcdMemberSpec> roster = {member};
   for (const EtcdMember& known : etcd.Members()) {
     const auto spec = std::ranges::find(job.etcd_members, known.peer_urls.at(0), PeerUrl);

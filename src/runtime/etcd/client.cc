@@ -1,5 +1,6 @@
 #include "runtime/etcd/client.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -22,11 +23,26 @@ std::string ValueIn(const api::Got& got) {
   return got.entries().empty() ? "" : got.entries(0).value();
 }
 
+std::string ValueIn(const api::TransactionResult& result) {
+  if (result.results().empty()) throw Unavailable("etcd did not say what the key holds");
+  return ValueIn(result.results(0).got());
+}
+
 bool IsAlarm(const std::string& error) { return error.find("alarm:") != std::string::npos; }
 
 bool IsRefusal(std::string_view error) {
   return error.find("permission denied") != std::string::npos ||
          error.find("user name is empty") != std::string::npos;
+}
+
+double MetricIn(std::string_view page, std::string_view name) {
+  const std::string start = fmt::format("\n{} ", name);
+  const size_t at = page.find(start);
+  const std::string_view rest = at == page.npos ? "" : page.substr(at + start.size());
+  double value = 0;
+  if (!absl::SimpleAtod(std::string(rest.substr(0, rest.find('\n'))), &value))
+    throw Unavailable(fmt::format("etcd has no metric {}", name));
+  return value;
 }
 
 Address AddressOf(const std::string& endpoint, const EtcdOptions& options) {
@@ -69,12 +85,25 @@ class EtcdClient::Connections {
 
   template <typename Reply>
   Reply CallMember(size_t index, const std::string& method, const MessageLite& request) {
-    const auto [ok, text] = Exchange(members_.at(index), "/etcdserverpb." + method, request);
+    const auto [ok, text] = Exchange(members_.at(index), [&](GrpcConnection& to, Time deadline) {
+      return to.Call("/etcdserverpb." + method, request.SerializeAsString(), deadline);
+    });
     Reply reply;
     if (ok && reply.ParseFromString(text)) return reply;
     throw Unavailable(fmt::format("etcd at {}: {}", options_.endpoints[index],
                                   ok ? "its reply is malformed" : text));
   }
+
+  std::string Get(const std::string& path) {
+    const auto [ok, text] = Exchange(members_[current_], [&](GrpcConnection& to, Time deadline) {
+      return to.Get(path, deadline);
+    });
+    if (!ok) throw Unavailable(fmt::format("etcd at {}: {}", options_.endpoints[current_], text));
+    return text;
+  }
+
+  size_t current() const { return current_; }
+  void set_current(size_t index) { current_ = index; }
 
  private:
   struct Member {
@@ -82,8 +111,7 @@ class EtcdClient::Connections {
     std::unique_ptr<GrpcConnection> connection;
   };
 
-  GrpcConnection::Reply Exchange(Member& member, const std::string& method,
-                                 const MessageLite& request) {
+  GrpcConnection::Reply Exchange(Member& member, const auto& ask) {
     try {
       if (!member.connection || !member.connection->IsOpen()) {
         const Endpoint endpoint(Resolve(member.address.host), member.address.port);
@@ -92,8 +120,7 @@ class EtcdClient::Connections {
             std::make_unique<GrpcConnection>(endpoint, member.address.host, tls_ ? &*tls_ : nullptr,
                                              Time::clock::now() + Timeout() / 2);
       }
-      return member.connection->Call(method, request.SerializeAsString(),
-                                     Time::clock::now() + Timeout());
+      return ask(*member.connection, Time::clock::now() + Timeout());
     } catch (const Error& error) {
       member.connection.reset();
       return {false, error.what()};
@@ -136,6 +163,16 @@ std::string EtcdClient::Read(const std::string& key) {
   return ValueIn(got);
 }
 
+std::string EtcdClient::ReadThroughLog(const std::string& key) {
+  api::Transaction read;
+  read.add_then()->mutable_get()->set_key(key);
+  // With no condition this never runs. It only keeps etcd from taking the request for a read.
+  read.add_otherwise()->mutable_erase()->set_key(key + "/none");
+  const auto result = connections_->Call<api::TransactionResult>("KV/Txn", read);
+  cluster_ = result.header().cluster();
+  return ValueIn(result);
+}
+
 std::string EtcdClient::Swap(const std::string& key, const std::string& expected,
                              const std::string& desired,
                              const std::map<std::string, std::string>& others) {
@@ -159,9 +196,7 @@ std::string EtcdClient::Swap(const std::string& key, const std::string& expected
   swap.add_otherwise()->mutable_get()->set_key(key);
   const auto result = connections_->Call<api::TransactionResult>("KV/Txn", swap);
   cluster_ = result.header().cluster();
-  if (result.succeeded()) return desired;
-  if (result.results().empty()) throw Unavailable("etcd did not say what the key holds");
-  return ValueIn(result.results(0).got());
+  return result.succeeded() ? desired : ValueIn(result);
 }
 
 std::vector<EtcdMember> EtcdClient::Members() {
@@ -187,6 +222,21 @@ void EtcdClient::RemoveMember(uint64_t id) {
   connections_->Call<api::Empty>("Cluster/MemberRemove", request);
 }
 
+void EtcdClient::MoveLeader(uint64_t to) {
+  api::MoveLeader request;
+  request.set_to(to);
+  connections_->Call<api::Empty>("Maintenance/MoveLeader", request);
+}
+
+EtcdSyncs EtcdClient::Syncs() {
+  const std::string page = connections_->Get("/metrics");
+  return {FromSeconds(MetricIn(page, "etcd_disk_wal_fsync_duration_seconds_sum")),
+          static_cast<uint64_t>(MetricIn(page, "etcd_disk_wal_fsync_duration_seconds_count"))};
+}
+
+size_t EtcdClient::current() const { return connections_->current(); }
+void EtcdClient::set_current(size_t index) { connections_->set_current(index); }
+
 EtcdHealth EtcdClient::Health(size_t index, const std::string& own_key) {
   try {
     const auto status =
@@ -195,7 +245,8 @@ EtcdHealth EtcdClient::Health(size_t index, const std::string& own_key) {
             .has_leader = status.leader() != 0,
             .is_leader = status.leader() == status.header().member(),
             .alarmed = std::ranges::any_of(status.errors(), IsAlarm),
-            .cluster = status.header().cluster()};
+            .cluster = status.header().cluster(),
+            .member = status.header().member()};
   } catch (const Unavailable& error) {
     if (!IsRefusal(error.what())) return {};
   }

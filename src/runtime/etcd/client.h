@@ -33,6 +33,13 @@ struct EtcdHealth {
   bool alarmed = false;  // Its quota is full, or it is corrupt. It takes no writes until disarmed.
   uint64_t cluster = 0;
   bool refuses = false;  // It has users, and the certificate names none that may read the key.
+  uint64_t member = 0;
+};
+
+// Of a member's log, since it started.
+struct EtcdSyncs {
+  Duration time{};
+  uint64_t count = 0;
 };
 
 // Talks to etcd, for one thread at a time. Each call blocks for one request to one
@@ -44,19 +51,27 @@ class EtcdClient {
   EtcdClient(const EtcdClient&) = delete;
   EtcdClient& operator=(const EtcdClient&) = delete;
 
-  // Both return what the key then holds, and take an absent key as empty. Only the swap is sure to
-  // be linearizable: some releases of etcd may give a stale read after a member was paused.
-  // After a throw, the swap may have happened or may yet happen.
+  // These three return what the key then holds, and take an absent key as empty. Some releases of
+  // etcd may answer the first with a stale value after a member was paused.
   std::string Read(const std::string& key);
-  // The swap writes `others` too, if it happens.
+  // It takes a place in etcd's log, as a write does. So it is never stale, and proves a majority.
+  std::string ReadThroughLog(const std::string& key);
+  // It writes `others` too. After a throw, it may have happened or may yet happen.
   std::string Swap(const std::string& key, const std::string& expected, const std::string& desired,
                    const std::map<std::string, std::string>& others = {});
-  // The id of the cluster that answered the last of those two.
+  // The id of the cluster that answered the last of those.
   uint64_t cluster() const { return cluster_; }
 
   std::vector<EtcdMember> Members();
   void AddMember(const std::string& peer_url);
   void RemoveMember(uint64_t id);
+  // The member that is asked must be the leader.
+  void MoveLeader(uint64_t to);
+  EtcdSyncs Syncs();
+
+  // The endpoint to which the next call goes.
+  size_t current() const;
+  void set_current(size_t index);
 
   // What the member at endpoints[index] says of itself. Never throws. Some releases tell that only
   // to their root user, and are then asked to read `own_key`, which shows no leader and no alarm.

@@ -85,9 +85,6 @@ void GrpcConnection::OpenSession() {
 GrpcConnection::Reply GrpcConnection::Call(const std::string& method, const std::string& request,
                                            Time deadline) {
   unsent_ = Framed(request);
-  received_.clear();
-  headers_.clear();
-  ended_ = false;
   const std::array headers = {Header(":method", "POST"),
                               Header(":scheme", stream_.tls ? "https" : "http"),
                               Header(":path", method),
@@ -104,16 +101,33 @@ GrpcConnection::Reply GrpcConnection::Call(const std::string& method, const std:
   }};
   Checked(nghttp2_submit_request(session_.get(), nullptr, headers.data(), headers.size(), &body,
                                  nullptr));
+  AwaitReply(deadline);
+  if (!headers_.contains("grpc-status")) throw Broken("it gave no gRPC status");
+  if (headers_["grpc-status"] != "0") return {false, headers_["grpc-message"]};
+  if (received_.size() < kPrefixBytes) throw Broken("its reply is cut short");
+  return {true, received_.substr(kPrefixBytes)};
+}
+
+GrpcConnection::Reply GrpcConnection::Get(const std::string& path, Time deadline) {
+  const std::array headers = {Header(":method", "GET"),
+                              Header(":scheme", stream_.tls ? "https" : "http"),
+                              Header(":path", path), Header(":authority", host_)};
+  Checked(nghttp2_submit_request(session_.get(), nullptr, headers.data(), headers.size(), nullptr,
+                                 nullptr));
+  AwaitReply(deadline);
+  return {headers_[":status"] == "200", received_};
+}
+
+void GrpcConnection::AwaitReply(Time deadline) {
+  received_.clear();
+  headers_.clear();
+  ended_ = false;
   while (!ended_) {
     Flush(deadline);
     if (nghttp2_session_want_read(session_.get()) == 0)
       throw Broken("it does not speak gRPC, or is stopping");
     if (!Receive()) Await(POLLIN, deadline);
   }
-  if (!headers_.contains("grpc-status")) throw Broken("it gave no gRPC status");
-  if (headers_["grpc-status"] != "0") return {false, headers_["grpc-message"]};
-  if (received_.size() < kPrefixBytes) throw Broken("its reply is cut short");
-  return {true, received_.substr(kPrefixBytes)};
 }
 
 bool GrpcConnection::IsOpen() {

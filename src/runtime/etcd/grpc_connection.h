@@ -23,11 +23,15 @@ class GrpcConnection {
   GrpcConnection(const Endpoint& endpoint, std::string host, const TlsContext* tls, Time deadline);
 
   Reply Call(const std::string& method, const std::string& request, Time deadline);
+  // A page that the server has on the same port.
+  Reply Get(const std::string& path, Time deadline);
   // False if the server has hung up since the last call.
   bool IsOpen();
 
  private:
   void OpenSession();
+  // Until the request that was submitted has its whole reply.
+  void AwaitReply(Time deadline);
   void Await(short event, Time deadline) const;
   void Flush(Time deadline);
   // False if nothing has arrived.

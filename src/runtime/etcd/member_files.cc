@@ -74,6 +74,7 @@ MemberFiles ReadMemberFiles(const std::filesystem::path& data_dir, const std::st
     if (request.has_put()) files.other_key = request.put().key();
     const etcd_api::Transaction& swap = request.transaction();
     for (const etcd_api::Transaction::Operation& operation : swap.then()) {
+      if (!operation.has_put()) continue;
       const etcd_api::Transaction::Put& put = operation.put();
       if (put.key() == SlotMapKeyOf(job_id)) {
         slot_maps.push_back(put.value());

@@ -43,6 +43,8 @@ class Socket {
 
   // The kernel gives up on bytes that stay undelivered this long. Zero restores its default.
   void SetDeliveryTimeout(Duration timeout) const;
+  // The same, also while there is nothing to send.
+  void SetSilenceTimeout(Duration timeout) const;
   struct Delivery {
     uint64_t delivered_bytes = 0;
     uint64_t undelivered_bytes = 0;

@@ -2,9 +2,8 @@
 its own member of etcd, which then needs the sick host. The control pauses nothing.
 
 Promise: docs/runbook.md: the job goes on without a slow host
-Cause: LinkWatch::ShouldRedial takes a pause for a cut link, and the higher member restarts.
+Cause: hosts took a pause for a cut link, and restarted a member to get new connections.
 """
-# Open: broken promise.
 
 import time
 from pathlib import Path

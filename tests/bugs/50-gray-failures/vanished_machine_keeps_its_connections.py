@@ -4,7 +4,6 @@ the time. In the control the machine's processes die with its link up.
 
 Promise: docs/promises.md (Lost and old disks): when one machine restarts, the job goes on
 """
-# Open: broken promise.
 
 import re
 from pathlib import Path

@@ -62,7 +62,7 @@ EtcdDecision EtcdWarden::Decide(Survey survey, Time now) {
   }
   const auto led = std::ranges::find_if(all, &EtcdStanding::led);
   if (led == all.end()) {
-    redial_ = false;
+    files_lost_ = false;
     left_out_since_.reset();
     return DecideWithoutLeader(all, now);
   }
@@ -87,7 +87,7 @@ EtcdDecision EtcdWarden::DecideWithLeader(Standings all, uint64_t founding, Time
     return &other != &all[member_] && other.led && other.founding == founding;
   });
   const bool left_out = HasLasted(left_out_since_, can_be_spared && !own_.led, now);
-  if ((std::exchange(redial_, false) && can_be_spared) || left_out)
+  if ((std::exchange(files_lost_, false) && can_be_spared) || left_out)
     return {EtcdDecision::kJoin, founding};
   return {};
 }

@@ -48,8 +48,8 @@ class EtcdWarden {
   // After its first offer: whether a majority could run without it, and lack the record it holds.
   bool HasNews(Survey survey) const;
 
-  // Its connections may have stalled. It is added afresh if the others can do without it.
-  void Redial() { redial_ = true; }
+  // It is added afresh if the others can do without it.
+  void OnFilesLost() { files_lost_ = true; }
   // The operator gives up on the hosts that do not answer.
   void GoOn(Time now) { consent_ends_ = now + kConsentLasts; }
 
@@ -70,7 +70,7 @@ class EtcdWarden {
   EtcdStanding own_;
   Time well_at_;  // When its process started, or was last led.
   int vain_starts_ = 0;
-  bool redial_ = false;
+  bool files_lost_ = false;
   std::optional<Time> consent_ends_;
   std::optional<Time> left_out_since_;
   std::optional<Time> leaderless_since_;

@@ -1,0 +1,114 @@
+#include "admin/host/etcd_relay.h"
+
+#include <spdlog/spdlog.h>
+
+#include "admin/host/splice.h"
+#include "runtime/config/own_name.h"
+
+namespace paceline {
+namespace {
+
+constexpr const char* kLoopback = "127.0.0.1";
+constexpr size_t kLongestRequest = 4096;
+
+// Should another program take it first, the member ends, and is started again with another.
+Endpoint FreeEndpoint() {
+  return Socket::Listen({asio::ip::make_address(kLoopback), 0}).local_endpoint();
+}
+
+// Only etcd can tell a stranger from a peer, so the listener counts none.
+Listener::Handlers Accepting(Listener& listener, std::function<void(Socket)> take) {
+  return {.on_accept =
+              [&listener, take = std::move(take)](Socket socket, const Endpoint&, Duration) {
+                listener.Settled();
+                take(std::move(socket));
+              },
+          .on_error = [](const std::string& error) { spdlog::debug("{}", error); }};
+}
+
+}  // namespace
+
+// A connection from the member that has yet to say which peer it is for.
+struct EtcdRelay::Caller {
+  Socket socket;
+  std::optional<Readiness> readiness;
+  std::string request;
+};
+
+EtcdRelay::EtcdRelay(const Job& job, const EtcdMemberSpec& member)
+    : member_(FreeEndpoint()),
+      from_peers_(thread_, ParseAddress(NumericListenAddress(member.PeerListenAddress())),
+                  Accepting(from_peers_, std::bind_front(&EtcdRelay::OnPeer, this))),
+      from_member_(thread_, {kLoopback, 0},
+                   Accepting(from_member_, std::bind_front(&EtcdRelay::OnMember, this))) {
+  Update(job);
+  thread_.Start("etcd-relay");
+}
+
+void EtcdRelay::Update(const Job& job) {
+  std::set<std::string> peers;
+  for (const EtcdMemberSpec& peer : job.etcd_members) peers.insert(peer.peer_address);
+  // A member that has moved stays in etcd until its successor has joined.
+  thread_.Post([this, peers]() mutable { peers_.merge(peers); });
+}
+
+Launch EtcdRelay::LaunchBehind(const Job& job, EtcdMemberSpec member,
+                               const std::vector<std::string>& flags) const {
+  member.peer_listen = ToString({kLoopback, member_.port()});
+  Launch launch = EtcdLaunch(job, member, flags);
+  launch.environment["HTTPS_PROXY"] = "http://" + ToString(from_member_.address());
+  // Its JSON gateway dials its own client port.
+  launch.environment["NO_PROXY"] = NumericListenAddress(member.ListenAddress());
+  return launch;
+}
+
+void EtcdRelay::OnPeer(Socket peer) { Join(Socket::Connect(member_), std::move(peer)); }
+
+void EtcdRelay::OnMember(Socket member) {
+  const auto caller = std::make_shared<Caller>();
+  caller->socket = std::move(member);
+  caller->readiness.emplace(thread_, caller->socket);
+  ReadRequest(caller);
+}
+
+// It is "CONNECT HOST:PORT HTTP/1.1" and some headers. The caller then waits for the answer.
+void EtcdRelay::ReadRequest(const std::shared_ptr<Caller>& caller) {
+  std::array<char, kLongestRequest> bytes;
+  iovec space{bytes.data(), bytes.size()};
+  try {
+    caller->request.append(bytes.data(), caller->socket.Read({&space, 1}));
+  } catch (const Broken&) {
+    return;
+  }
+  if (caller->request.size() > kLongestRequest) return;
+  if (!caller->request.ends_with("\r\n\r\n"))
+    return caller->readiness.value().WhenReadable([this, caller] { ReadRequest(caller); });
+  caller->readiness.reset();
+  for (const std::string& peer : peers_) {
+    if (caller->request.starts_with("CONNECT " + peer + " ")) Dial(caller, ParseAddress(peer));
+  }
+}
+
+// The member is told at once that it is through. A dial that fails ends its TLS handshake.
+void EtcdRelay::Dial(const std::shared_ptr<Caller>& caller, const Address& peer) {
+  const auto connect = [this, caller](const Endpoint& endpoint) {
+    std::string answer = "HTTP/1.1 200 OK\r\n\r\n";
+    iovec piece{answer.data(), answer.size()};
+    try {
+      caller->socket.Write({&piece, 1});
+      Join(std::move(caller->socket), Socket::Connect(endpoint));
+    } catch (const Broken& error) {
+      spdlog::debug("{}", error.what());
+    }
+  };
+  resolver_.Find(peer.host, [this, connect, port = peer.port](const Resolver::Answer& found) {
+    if (found.ip) thread_.Post(std::bind_front(connect, Endpoint(*found.ip, port)));
+  });
+}
+
+void EtcdRelay::Join(Socket member, Socket peer) {
+  peer.SetSilenceTimeout(timing::kLongestStall);
+  std::make_shared<Splice>(thread_, std::move(member), std::move(peer))->Start();
+}
+
+}  // namespace paceline

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "runtime/net/io_thread.h"
+
+namespace paceline {
+
+// Copies bytes both ways between two connections, until either ends. It then closes both.
+class Splice : public std::enable_shared_from_this<Splice> {
+ public:
+  // Either socket may still be connecting.
+  Splice(IoThread& thread, Socket one, Socket other);
+  // Call it on that thread. From then on the splice keeps itself alive.
+  void Start();
+
+ private:
+  struct End {
+    End(IoThread& thread, Socket open) : socket(std::move(open)), readiness(thread, socket) {}
+
+    Socket socket;
+    Readiness readiness;
+    std::array<std::byte, 32 << 10> arrived;
+  };
+
+  void Read(End& from, End& to);
+  void Write(End& from, End& to, std::span<std::byte> bytes);
+  void Close();
+
+  End one_;
+  End other_;
+};
+
+}  // namespace paceline
