@@ -38,8 +38,8 @@ uint64_t RosterOf(const Job& job) {
 }  // namespace
 
 EtcdKeeper::EtcdKeeper(const Job& job, EtcdMemberSpec member)
-    : member_(std::move(member)),
-      job_(job),
+    : job_(job),
+      member_(std::move(member)),
       folder_(job, member_),
       warden_(IndexOf(member_, job)),
       thread_(std::bind_front(&EtcdKeeper::Keep, this)) {}
@@ -81,12 +81,13 @@ void EtcdKeeper::Tend(const Job& job) {
   warden_.set_roster(RosterOf(job));
   if (relay_) relay_->Update(job);
   WatchProcess(job);
+  absl::Cleanup note_failure = [this] { cannot_read_ = true; };
+  if (!process_) FollowOwnEntry(job);
   if (warden_.ShouldOffer(Time::clock::now())) {
     Publish();
-    absl::Cleanup note_failure = [this] { cannot_read_ = true; };
     warden_.Offer(RandomId(), folder_.Read());
-    std::move(note_failure).Cancel();
   }
+  std::move(note_failure).Cancel();
   cannot_read_ = false;
   Publish();
   // Tried again and again, since a new pod's name takes a while to resolve.
@@ -139,6 +140,30 @@ void EtcdKeeper::WatchProcess(const Job& job) {
   warden_.OnHealth(std::move(read), Time::clock::now());
 }
 
+// Only while no process runs.
+void EtcdKeeper::FollowOwnEntry(const Job& job) {
+  const EtcdMemberSpec& entry = job.etcd_members.at(IndexOf(member_, job));
+  if (entry.data_dir != member_.data_dir) MoveRecord(job, entry);
+  if (entry.http != member_.http) server_.reset();
+  member_ = entry;
+}
+
+// The old folder may hold the only record of the last commits. If it cannot be read, the member is
+// as one whose disk was replaced.
+void EtcdKeeper::MoveRecord(const Job& job, const EtcdMemberSpec& to) {
+  RecordFloor old;
+  try {
+    // That unlocks it too, since the new path may lead to the same folder.
+    old = std::exchange(folder_, EtcdFolder(job, member_)).Read();
+  } catch (const std::exception& error) {
+    Say(fmt::format("takes no record from its old folder: {}", error.what()));
+  }
+  EtcdFolder next(job, to);
+  next.Clear(HighestFloor(std::array{old, next.Read()}));
+  folder_ = std::move(next);
+  warden_.OnEnded();  // What it has offered was of the old folder alone.
+}
+
 void EtcdKeeper::Join(const Job& job, const EtcdDecision& decision) {
   EtcdOptions options{.tls = job.etcd.tls, .timeout = kRequestTimeout};
   for (const NodeSpec& other : job.etcd_members) {
@@ -153,6 +178,7 @@ void EtcdKeeper::Join(const Job& job, const EtcdDecision& decision) {
   Say("joins etcd as a new member");
   pace_.NoteStart();
   Kill();
+  FollowOwnEntry(job);
   // Before the others are asked, so that a disk that cannot be written disturbs nobody.
   folder_.Clear(held);
   warden_.OnCleared(held);
@@ -165,6 +191,7 @@ void EtcdKeeper::Found(const Job& job, const EtcdDecision& decision) {
   pace_.NoteStart();
   const bool ran = process_.has_value();
   Kill();
+  FollowOwnEntry(job);
   const RecordFloor own = ran ? folder_.Read() : RecordFloor();
   const RecordFloor floor = HighestFloor(std::array{decision.floor, own});
   folder_.Clear(floor);

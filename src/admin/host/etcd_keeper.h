@@ -21,7 +21,7 @@ class EtcdKeeper {
  public:
   EtcdKeeper(const Job& job, EtcdMemberSpec member);
 
-  // For the other members' addresses.
+  // The others' entries count at once, and this member's when it next starts.
   void Update(const Job& job);
   // Whether any etcd that runs knows of the record on its disk, or that cannot be read. Until then
   // this host's servers may not answer, or the job could go on from them although they are behind.
@@ -31,6 +31,8 @@ class EtcdKeeper {
   void Keep(const std::stop_token& stop);
   void Tend(const Job& job);
   void WatchProcess(const Job& job);
+  void FollowOwnEntry(const Job& job);
+  void MoveRecord(const Job& job, const EtcdMemberSpec& to);
   void Join(const Job& job, const EtcdDecision& decision);
   void Found(const Job& job, const EtcdDecision& decision);
   void Start(const Job& job, const EtcdDecision& decision, const std::vector<std::string>& flags);
@@ -40,7 +42,6 @@ class EtcdKeeper {
   std::optional<EtcdStanding> Published();
   void Say(const std::string& text);
 
-  const EtcdMemberSpec member_;
   const Time began_ = Time::clock::now();
   std::mutex mutex_;
   Job job_;
@@ -50,6 +51,7 @@ class EtcdKeeper {
   std::atomic<bool> has_spoken_ = false;
   std::atomic<bool> cannot_read_ = false;
 
+  EtcdMemberSpec member_;  // The entry with which its process was started.
   EtcdFolder folder_;
   EtcdWarden warden_;
   std::optional<Process> process_;

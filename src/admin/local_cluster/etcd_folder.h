@@ -34,9 +34,9 @@ class EtcdFolder {
   void FinishClearing() const;
   [[noreturn]] void Refuse(const std::string& whose);
 
-  const std::filesystem::path path_;
-  const std::string job_id_;
-  const std::vector<std::string> former_ids_;
+  std::filesystem::path path_;
+  std::string job_id_;
+  std::vector<std::string> former_ids_;
   std::unique_ptr<File> lock_;
   std::string locked_identity_;
   bool holds_more_ = false;
