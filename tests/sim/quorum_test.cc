@@ -116,6 +116,47 @@ TEST_F(QuorumRounds, GiveUpOnAStalledPartnerWithinAStep) {
       "the other to reach the gate", [&] { return worker(1).begun() == horizon; }, 7 * kStep);
 }
 
+// Those at the barrier wait for one that the quorum holds, so their laps contain its patience.
+class QuorumAndBarrier : public QuorumRounds,
+                         public testing::WithParamInterface<std::tuple<int, Worker::Meeting>> {
+ protected:
+  void SetUp() override {
+    const auto [workers, meeting] = GetParam();
+    plan_.settings.set_stuck_timeout(1000);
+    plan_.habits.catches_up = false;
+    Story::Start(workers);
+    std::vector<Worker*> all;
+    for (Worker& each : job_->workers()) all.push_back(&each);
+    for (Worker* each : all) each->MeetInEachStep(meeting, all);
+    RunFor(10 * kStep);
+  }
+};
+
+TEST_P(QuorumAndBarrier, ComeBackToOneWaveAfterAWorkerWasLate) {
+  for (int steps = 1; steps <= 8; ++steps) {
+    worker(0).LeaveMeetingLate(steps * kStep);
+    RunFor(20 * kStep);
+    const Rates rates = Measure(50);
+    ASSERT_GT(rates.pace, 0.7) << "after a delay of " << steps << " steps";
+    ASSERT_GT(rates.fresh, 0.7);
+  }
+  EXPECT_EQ(deaths(), 0);
+}
+
+// A worker that waits for its ticket is held even if it lags.
+TEST_P(QuorumAndBarrier, NeverWaitForEachOtherForGood) {
+  worker(0).habits().wait_percent = 100;
+  worker(0).LeaveMeetingLate(8 * kStep);
+  RunFor(10 * kStep);
+  AwaitProgress(60 * kStep);
+  EXPECT_EQ(deaths(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Workers, QuorumAndBarrier,
+                         testing::Combine(testing::Values(4, 10),
+                                          testing::Values(Worker::Meeting::kBeforePush,
+                                                          Worker::Meeting::kAfterPush)));
+
 TEST_F(QuorumRounds, HoldNoReadWhileNothingCommits) {
   Start(4);
   Await("a push", [&] { return worker(0).pending() == 1; });
