@@ -39,3 +39,18 @@ We ran six seeds of each scale model at fe0a9d52, on a quiet machine of 32 cores
 the first option above would excuse. That build also sends far fewer bytes, so the gain is not these mends' alone. Beside those runs, a paused primary added 0.27 to 0.94 s to the longest gap, in 15 pauses.
 
 A process that gets no core is as good as paused. At a load average of 180 the coordinator itself stood still for 8 s, and eight primaries were then "unreachable". At 700, all of six runs had failovers, mostly of that kind.
+
+## Two more causes
+
+We traced `miniature` again, with `bits=32` and queues of 8 ms, and printed the transport's state whenever a primary had been quiet for a second. Our guess above was half right. Connections did stand still for up to 2.8 s,
+but with no message arrived in part, so the option that we had in mind would have excused none of the longest.
+
+| cause | mend |
+|---|---|
+| A worker's own uplink was full. One stall made a primary silent, and it stayed so for 4 s while a slice of 190 KB crawled to it. The rule against counting pings ignored slices too | A slice that moves ends the silence |
+| The primary's machine acknowledged every ping, and its answers did not come. The coordinator's longer patience goes by the servers' links, and knows nothing of a worker's | While its other answers are late too, a worker gives such a primary 5 s. A cut, in which pings go unacknowledged, is reported as soon as before |
+
+The comparison of speeds was [replaced](slow-machines.md) at the same time. Neither traced run had a failover from these causes, so the trace shows complaints that were long enough for one, and not the failover itself.
+
+At b58e9b32, 15 runs of `miniature` had no failover and no death: six seeds with rounding, six with `bits=32`, and three of those with queues of 8 ms. That build also sends far fewer previews at a job's start.
+Of 22 runs with `bits=32` on small virtual machines, one had eight failovers. Its cores were the most stolen, and its events were not kept.

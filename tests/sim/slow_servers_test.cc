@@ -8,10 +8,9 @@ namespace {
 
 enum class Part : uint8_t { kLink, kCores, kDisk };
 
-class SlowServer : public Story,
-                   public testing::WithParamInterface<std::tuple<Part, int, int64_t>> {
+class SlowMachine : public Story {
  protected:
-  SlowServer() {
+  SlowMachine() {
     plan_.shards = 3;
     plan_.slots_share_hosts = true;
     plan_.turn_free_bytes = 0;
@@ -41,7 +40,72 @@ class SlowServer : public Story,
     RunFor(time);
     return worker(0).saved() - before;
   }
+
+  // From now on its processes run for a quarter of the time.
+  void Stutter(size_t machine, int stretch = 1) {
+    std::vector<Process*> processes = {&job_->coordinators()[machine]};
+    for (uint32_t shard = 0; shard < plan_.shards; ++shard)
+      processes.push_back(&job_->replica(shard, machine));
+    std::ranges::for_each(processes, &Process::Pause);
+    const Duration rest = stretch * world_.random().Between(80ms, 100ms);
+    world_.After(rest, [processes] { std::ranges::for_each(processes, &Process::Resume); });
+    world_.After(rest + stretch * 30ms, [=, this] { Stutter(machine, stretch); });
+  }
+
+  void ExpectWarning(const std::string& text) {
+    EXPECT_THAT(job_->ActiveCoordinator().Status().warnings(),
+                testing::ElementsAre(testing::HasSubstr(text)));
+  }
 };
+
+TEST_F(SlowMachine, ThatStuttersLosesEveryRole) {
+  Start(4);
+  const size_t machine = job_->ActiveCoordinator().name().back() - 'a';
+  const uint64_t usual = SavedIn(10s);
+  Stutter(machine);
+  RunFor(5s);
+  EXPECT_GE(SavedIn(10s), usual * 85 / 100);
+  RunFor(60s);
+  EXPECT_EQ(world_.counted("primary changed"), 1);
+  EXPECT_EQ(world_.counted("coordinator changed"), 1);
+  EXPECT_NE(job_->etcd().leader(), machine);
+  EXPECT_EQ(deaths(), 0);
+  ExpectWarning(fmt::format("host{} is much slower than other servers: its processes", machine));
+}
+
+// After each stall a coordinator excuses all silence for as long again.
+TEST_F(SlowMachine, ThatKeepsStallingDoesNotAwaitALostWorkerForGood) {
+  Start(4);
+  Stutter(job_->ActiveCoordinator().name().back() - 'a', 2);
+  worker(3).CutPower();
+  RunFor(30s);
+  EXPECT_EQ(deaths(), 1);
+  EXPECT_GT(SavedIn(5s), 0);
+}
+
+TEST_F(SlowMachine, KeepsItsRolesIfAllStutter) {
+  Start(4);
+  for (size_t machine = 0; machine < plan_.replicas; ++machine) Stutter(machine);
+  EXPECT_GT(SavedIn(60s), 0);
+  EXPECT_EQ(world_.counted("primary changed"), 0);
+  EXPECT_EQ(world_.counted("coordinator changed"), 0);
+  EXPECT_EQ(world_.counted("etcd's lead moved"), 0);
+}
+
+TEST_F(SlowMachine, WithASlowDiskUnderEtcdLosesOnlyThatLead) {
+  plan_.bound = kLockstep;
+  Start(4);
+  const uint64_t usual = SavedIn(10s);
+  job_->etcd().set_sync_time(0, 150ms);
+  RunFor(5s);
+  EXPECT_GE(SavedIn(10s), usual * 85 / 100);
+  EXPECT_EQ(world_.counted("etcd's lead moved"), 1);
+  EXPECT_EQ(world_.counted("primary changed") + world_.counted("coordinator changed"), 0);
+  ExpectWarning("host0 is much slower than other servers: its disk is slow");
+}
+
+class SlowServer : public SlowMachine,
+                   public testing::WithParamInterface<std::tuple<Part, int, int64_t>> {};
 
 TEST_P(SlowServer, CostsLittlePaceAfterFiveSeconds) {
   const auto [part, slowdown, bound] = GetParam();
@@ -55,8 +119,7 @@ TEST_P(SlowServer, CostsLittlePaceAfterFiveSeconds) {
   EXPECT_EQ(deaths(), 0);
   if (part == Part::kDisk) return;  // The other two make a majority.
   EXPECT_EQ(world_.counted("primary changed"), 1);
-  EXPECT_THAT(job_->ActiveCoordinator().Status().warnings(),
-              testing::Contains(testing::HasSubstr("on host0 is much slower than")));
+  ExpectWarning("host0 is much slower than");
 
   SetSpeed(0, part, 1);
   Await(

@@ -73,11 +73,15 @@ TEST_F(Turns, AFullLinkCarriesAFewSlicesAtATimeAndBlamesNobody) {
 TEST_F(Turns, AnUploadSaysNothingOfItsPrimarysSpeed) {
   Start(1);
   Quiesce();
-  const uint64_t of_steps = job_->Primary(0).Report().intake_micros();
+  const auto intake = [&] {
+    const pb::ReplicaBeat beat = job_->Primary(0).Report();
+    return std::ranges::find(beat.meters(), pb::Meter::TAKE_IN, &pb::Meter::task)->micros();
+  };
+  const uint64_t of_steps = intake();
   ASSERT_GT(of_steps, 0);
   job_->admin().DeclareTable();
   Await("the table", [&] { return job_->admin().idle(); });
-  EXPECT_EQ(job_->Primary(0).Report().intake_micros(), of_steps);
+  EXPECT_EQ(intake(), of_steps);
 }
 
 TEST_F(Turns, AnUploadsFirstSliceIsKeptHoweverLongItsLastTakes) {

@@ -30,6 +30,8 @@ class Host {
   virtual size_t Backlog(Peer to) const = 0;
   // It costs a system call, so ask only about peers that are awaited.
   virtual Progress ProgressWith(Peer /*peer*/) const { return {}; }
+  // For how long this process has waited for a core, in all. Only nodes know.
+  virtual Duration TimeStalled() const { return {}; }
   virtual void Log(std::string_view text) = 0;
 };
 

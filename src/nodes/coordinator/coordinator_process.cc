@@ -1,12 +1,16 @@
 #include "nodes/coordinator/coordinator_process.h"
 
+#include <deque>
 #include <mutex>
 #include <thread>
 
 #include "admin/dashboard/dashboard.h"
 #include "core/base/cores.h"
+#include "core/base/host_name.h"
+#include "core/base/stall_meter.h"
 #include "core/base/wall_clock.h"
 #include "core/protocol/coordinator/coordinator.h"
+#include "nodes/coordinator/etcd_member_watch.h"
 #include "nodes/coordinator/etcd_record.h"
 #include "runtime/metrics/monitor.h"
 #include "runtime/net/network_host.h"
@@ -49,6 +53,14 @@ CoordinatorConfig ConfigFor(const Job& job, const NodeSpec& node) {
           .initial_settings = job.initial_settings};
 }
 
+// Only the bundled etcd's lead is ours to move, and only another machine is worth moving it to.
+bool MovesEtcdLead(const Job& job) {
+  return job.etcd.endpoints == job.EtcdMemberUrls() &&
+         std::ranges::any_of(job.etcd_members, [&](const EtcdMemberSpec& member) {
+           return !OnOneHost(member.address, job.etcd_members.front().address);
+         });
+}
+
 class CoordinatorProcess final : public NetworkHost<CoordinatorHost> {
  public:
   CoordinatorProcess(const Job& job, const NodeSpec& node)
@@ -57,6 +69,9 @@ class CoordinatorProcess final : public NetworkHost<CoordinatorHost> {
             job.etcd, job.credentials.job_id,
             job.etcd_members.empty() ? EtcdRecord::Etcd::kOperators : EtcdRecord::Etcd::kBundled),
         coordinator_(ConfigFor(job, node), *this) {
+    if (MovesEtcdLead(job)) {
+      for (const EtcdMemberSpec& member : job.etcd_members) members_.emplace_back(job, member);
+    }
     network().Start(HandlersFor(coordinator_, mutex_));
   }
 
@@ -77,6 +92,22 @@ class CoordinatorProcess final : public NetworkHost<CoordinatorHost> {
 
   uint64_t RecordLife() const override { return record_.life(); }
   int64_t UnixMillis() const override { return UnixMillisNow(); }
+  Duration TimeStalled() const override { return stalls_.total(); }
+
+  std::vector<EtcdMemberReport> WatchEtcd() override {
+    std::vector<EtcdMemberReport> reports;
+    for (size_t i = 0; i < members_.size(); ++i) {
+      if (const auto report = members_[i].Report())
+        reports.emplace_back(*report).in_use = i == record_.member_in_use();
+    }
+    return reports;
+  }
+
+  void PreferEtcdMember(const std::string& name) override {
+    const auto preferred = std::ranges::find(members_, name, &EtcdMemberWatch::name);
+    record_.UseMember(preferred - members_.begin());
+    for (EtcdMemberWatch& member : members_) member.GiveWayTo(*preferred);
+  }
 
   Health Probe(Metrics& metrics) {
     std::unique_lock lock(mutex_);
@@ -94,6 +125,8 @@ class CoordinatorProcess final : public NetworkHost<CoordinatorHost> {
   }
 
   EtcdRecord record_;
+  std::deque<EtcdMemberWatch> members_;  // In the order of the record's endpoints.
+  StallMeter stalls_;
   CoordinatorProbe probe_;
   std::mutex mutex_;
   Coordinator coordinator_;

@@ -65,6 +65,10 @@ std::string EtcdRecord::WithSlotMap(std::string stored) {
   return record.SerializeAsString();
 }
 
+void EtcdRecord::UseMember(size_t index) {
+  asio::post(thread_, [this, index] { etcd_.set_current(index); });
+}
+
 void EtcdRecord::Stop() {
   thread_.stop();
   thread_.join();
@@ -88,6 +92,7 @@ void EtcdRecord::Ask(std::function<std::string()> request, Done done) {
       // The next member is tried at once, but an etcd that refuses at once must not be hammered.
       if (!reachable_.exchange(false)) std::this_thread::sleep_until(start + kRetryInterval);
     }
+    member_in_use_ = etcd_.current();
     done(std::move(answer));
   });
 }

@@ -28,11 +28,14 @@ class EtcdRecord {
   // `done` is called on the record's thread.
   void Read(Done done);
   void Swap(std::string expected, std::string desired, Done done);
+  // Later requests go to the member at this endpoint, until it fails one.
+  void UseMember(size_t index);
   // Returns once no `done` runs. Requests that have not begun are dropped.
   void Stop();
 
   // Whether the last request was answered.
   bool reachable() const { return reachable_; }
+  size_t member_in_use() const { return member_in_use_; }
   // Two answers with the same life come from an etcd that has forgotten nothing between them. 0 if
   // that is not known.
   uint64_t life() const { return life_; }
@@ -48,6 +51,7 @@ class EtcdRecord {
   const std::string slot_map_key_;
   std::string slot_map_;  // As last read or written.
   std::atomic<bool> reachable_ = true;
+  std::atomic<size_t> member_in_use_ = 0;
   std::atomic<uint64_t> life_ = 0;
   std::set<std::string> logged_failures_;  // Since the last answer.
   asio::thread_pool thread_{1};

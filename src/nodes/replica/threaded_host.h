@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/base/block_pool.h"
+#include "core/base/stall_meter.h"
 #include "core/base/task_pool.h"
 #include "core/base/writer_first_mutex.h"
 #include "core/protocol/replica/replica_host.h"
@@ -35,6 +36,7 @@ class ThreadedHost final : public NetworkHost<ReplicaHost> {
   void Send(Peer to, Message message) override;
   void Run(Lane lane, std::function<void()> work, std::function<void()> done) override;
   int64_t FreeMemory() const override { return BlockPool::OfProcess().free_bytes(); }
+  Duration TimeStalled() const override { return stalls_.total(); }
 
  private:
   struct Task {
@@ -54,6 +56,7 @@ class ThreadedHost final : public NetworkHost<ReplicaHost> {
   static thread_local Deferred* turn_;  // Set while this thread holds a machine's mutex.
   WriterFirstMutex tables_mutex_;
 
+  StallMeter stalls_;
   TaskPool helpers_;
   TaskPool sum_{"sum", 1};
   TaskPool log_{"log", 1};

@@ -2,9 +2,8 @@
 shard's primary is deposed as slow. The control spreads as many rows over all shards.
 
 Promise: docs/architecture.md: only a server that is much slower than its peers loses its primaries
-Cause: SpeedWatch allows a primary a multiple of its peers' busy time, and they are idle.
+Cause: a primary was allowed a multiple of its peers' busy time, and they were idle.
 """
-# Open: broken promise.
 
 from pathlib import Path
 

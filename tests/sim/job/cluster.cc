@@ -25,6 +25,14 @@ std::vector<pb::Node> NodesOfShard(const Plan& plan, uint32_t shard) {
   return nodes;
 }
 
+// Where replicas share hosts, these are on the first few.
+std::vector<pb::Node> ControlNodes(const Plan& plan, const std::string& prefix, size_t count) {
+  std::vector<pb::Node> nodes = MakeNodes(prefix, count);
+  if (!plan.shards_share_hosts && !plan.slots_share_hosts) return nodes;
+  for (size_t i = 0; i < count; ++i) nodes[i].set_address(fmt::format("host{}:0", i));
+  return nodes;
+}
+
 SlotMap FirstSlotMap(const Plan& plan) {
   SlotMap slot_map;
   for (uint32_t shard = 0; shard < plan.shards; ++shard) {
@@ -46,10 +54,11 @@ Cluster::Cluster(World& world, Plan plan)
       etcd_(world, plan_.own_etcd,
             [this](const pb::CommitRecord& record) { server_oracle_.OnRecord(record); }),
       surroundings_{world,          network_, history_,
-                    client_oracle_, plan_,    MakeNodes("c", plan_.coordinators),
+                    client_oracle_, plan_,    ControlNodes(plan_, "c", plan_.coordinators),
                     aggregators_},
       admin_(surroundings_) {
   network_.set_tap(std::bind_front(&ServerOracle::OnSend, &server_oracle_));
+  for (const pb::Node& member : ControlNodes(plan_, "e", Etcd::kMembers)) etcd_.AddMember(member);
   CoordinatorConfig config{.coordinators = surroundings_.coordinators,
                            .initial_bound = {plan_.bound, plan_.widest_bound.value_or(plan_.bound)},
                            .initial_settings = plan_.settings};

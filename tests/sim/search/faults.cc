@@ -27,12 +27,14 @@ Faults::Faults(Cluster& cluster)
   };
   draw_from({&Faults::CrashServer, &Faults::CrashServer, &Faults::CrashEverything,
              &Faults::PauseProcess, &Faults::TearWrite, &Faults::SlowLane, &Faults::TimeOutEtcd,
-             &Faults::CutOffEtcd, forgetting, forgetting});
+             &Faults::CutOffEtcd, &Faults::StutterServer, &Faults::SlowEtcdDisk, forgetting,
+             forgetting});
   if (!spares_workers_) {
     draw_from({&Faults::CutLink, &Faults::IsolateProcess, &Faults::SplitNetwork,
                &Faults::CutWorkersFromServer, &Faults::BreakConnections, &Faults::ChangeWeather,
                &Faults::NarrowLinks, &Faults::LoseOneKindOfMessage, &Faults::HarmWorker,
-               &Faults::HarmWorker, &Faults::SwitchBehindALaggardsBack, &Faults::CutZone});
+               &Faults::HarmWorker, &Faults::SwitchBehindALaggardsBack, &Faults::CutZone,
+               &Faults::FlapServer, &Faults::NarrowOneLink});
   }
   if (disks_forget && random_.OneIn(2)) draw_from({&Faults::PutBackEtcd, &Faults::PutBackEtcd});
   if (kinds_.empty()) kinds_.push_back(&Faults::CrashServer);
@@ -44,6 +46,16 @@ void Faults::Later(std::function<void()> undo) {
   world_.After(random_.Skewed(longest_), [this, undo = std::move(undo)] {
     if (!healed_) undo();
   });
+}
+
+void Faults::Alternate(const std::function<void(bool)>& set_harm, Duration harmed, Duration well,
+                       Duration end) {
+  if (healed_ || world_.now() >= end) return;
+  set_harm(true);
+  world_.After(harmed, [this, set_harm] {
+    if (!healed_) set_harm(false);
+  });
+  world_.After(harmed + well, [=, this] { Alternate(set_harm, harmed, well, end); });
 }
 
 // ---- Processes
@@ -62,6 +74,12 @@ Process& Faults::AnyServer() {
 
 Process& Faults::AnyProcess() {
   return !spares_workers_ && random_.OneIn(4) ? random_.Among(cluster_.workers()) : AnyServer();
+}
+
+std::vector<Process*> Faults::Everyone() {
+  std::vector<Process*> everyone = cluster_.Servers();
+  for (Worker* worker : cluster_.RunningWorkers()) everyone.push_back(worker);
+  return everyone;
 }
 
 void Faults::Stop(Process& process) { random_.OneIn(2) ? process.Kill() : process.CutPower(); }
@@ -89,6 +107,13 @@ void Faults::PauseProcess() {
   Process& process = AnyProcess();
   process.Pause();
   Later([&process] { process.Resume(); });
+}
+
+void Faults::StutterServer() {
+  Process& server = AnyServer();
+  const auto slice = random_.OneOf<Duration>({10ms, 50ms, 200ms});
+  Alternate([&server](bool pause) { pause ? server.Pause() : server.Resume(); }, 3 * slice, slice,
+            world_.now() + longest_);
 }
 
 void Faults::HarmWorker() {
@@ -155,9 +180,18 @@ void Faults::CutLink() {
 
 void Faults::IsolateProcess() {
   const std::vector<Process*> alone = {&AnyProcess()};
-  std::vector<Process*> others = cluster_.Servers();
-  for (Worker* worker : cluster_.RunningWorkers()) others.push_back(worker);
+  const std::vector<Process*> others = Everyone();
   random_.OneIn(2) ? CutForAWhile(alone, others) : CutForAWhile(others, alone);
+}
+
+void Faults::FlapServer() {
+  const std::vector<Process*> others = Everyone();
+  const auto set_cut = [others, &server = AnyServer(), &network = cluster_.network()](bool cut) {
+    for (const Process* other : others)
+      cut ? network.CutLink(server, *other) : network.MendLink(server, *other);
+  };
+  const auto up = random_.OneOf<Duration>({100ms, 500ms});
+  Alternate(set_cut, 4 * up, up, world_.now() + longest_);
 }
 
 void Faults::SplitNetwork() {
@@ -190,6 +224,12 @@ void Faults::NarrowLinks() {
   bandwidth.loss_percent = random_.OneOf<uint64_t>({0, 2, 10});
   cluster_.network().set_bandwidth(bandwidth);
   Later([this] { cluster_.network().set_bandwidth({}); });
+}
+
+void Faults::NarrowOneLink() {
+  const Process& server = AnyServer();
+  cluster_.network().set_bandwidth(server, RandomBandwidth(random_));
+  Later([this, &server] { cluster_.network().ResetBandwidth(server); });
 }
 
 // Holds the protocol at one of its stages, while other faults strike.
@@ -275,6 +315,11 @@ void Faults::TimeOutEtcd() {
   Later([this] { cluster_.etcd().set_timeout_percent(0); });
 }
 
+// It lasts until Heal.
+void Faults::SlowEtcdDisk() {
+  cluster_.etcd().set_sync_time(cluster_.etcd().leader(), random_.OneOf<Duration>({30ms, 150ms}));
+}
+
 void Faults::CutOffEtcd() {
   const Process& coordinator = cluster_.ActiveCoordinator();
   cluster_.etcd().CutOff(coordinator);
@@ -311,12 +356,15 @@ void Faults::Heal() {
   network.set_filter(nullptr);
   network.ReleaseHeld();
   cluster_.etcd().set_timeout_percent(0);
+  for (size_t member = 0; member < Etcd::kMembers; ++member)
+    cluster_.etcd().set_sync_time(member, 0s);
   for (const Process& coordinator : cluster_.coordinators()) cluster_.etcd().Reconnect(coordinator);
   for (ReplicaProcess& replica : cluster_.replicas()) {
     replica.ResetSlowness();
     replica.disk().set_tear_next_write(false);
   }
   for (Process* server : cluster_.Servers()) {
+    network.ResetBandwidth(*server);
     server->Start();
     server->Resume();
   }
@@ -350,8 +398,7 @@ std::vector<Process*> Faults::BreakMinority() {
   }
   if (cluster_.plan().coordinators > 1) lost.push_back(&random_.Among(cluster_.coordinators()));
 
-  std::vector<Process*> everyone = cluster_.Servers();
-  for (Worker* worker : cluster_.RunningWorkers()) everyone.push_back(worker);
+  const std::vector<Process*> everyone = Everyone();
   for (Process* server : lost) {
     const uint64_t how = random_.Below(4);
     if (how == 0) Stop(*server);

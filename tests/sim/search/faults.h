@@ -39,6 +39,9 @@ class Faults {
   void CrashServer();
   void CrashEverything();
   void PauseProcess();
+  void StutterServer();
+  void FlapServer();
+  void NarrowOneLink();
   void CutLink();
   void IsolateProcess();
   void SplitNetwork();
@@ -52,6 +55,7 @@ class Faults {
   void SlowLane();
   void DamageDisk();
   void TimeOutEtcd();
+  void SlowEtcdDisk();
   void CutOffEtcd();
   void RollBackEtcd();
   void PutBackEtcd();
@@ -62,10 +66,14 @@ class Faults {
   Process& AnyServer();
   ReplicaProcess& AnyReplica();
   Process& AnyProcess();
+  std::vector<Process*> Everyone();
   void Stop(Process& process);
   void CutForAWhile(const std::vector<Process*>& from, const std::vector<Process*>& to);
   // Heal takes the place of any `undo` that is not yet due.
   void Later(std::function<void()> undo);
+  // Does and undoes harm in turn, until the end or until Heal.
+  void Alternate(const std::function<void(bool)>& set_harm, Duration harmed, Duration well,
+                 Duration end);
   void GoOnIfRecordIsUnproved(const std::vector<Process*>& lost);
   void KeepSayingToGoOn(const pb::GoOn& consent);
   bool Recovered(const Amnesia& amnesia) const;

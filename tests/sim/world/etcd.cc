@@ -23,7 +23,7 @@ SlotMap MovedSlots(const pb::SlotMap& slot_map) {
 void Etcd::Request(Process& caller, std::optional<Swap> swap, Done done) {
   Random& random = world_.random();
   const Fate fate = Judge(caller, swap);
-  const Duration there = random.Between(200us, 3ms);
+  const Duration there = random.Between(200us, 3ms) + members_.at(leader_).sync_time;
   const Duration back = random.Between(100us, 1ms);
   const Duration timeout = there + random.Between(1ms, kTimeout);
 
@@ -63,10 +63,27 @@ Etcd::Fate Etcd::Judge(const Process& caller, const std::optional<Swap>& swap) {
 bool Etcd::Run(const std::optional<Swap>& swap) {
   if (!swap || swap->expected != values_.back()) return false;
   values_.push_back(swap->desired);
+  for (Member& member : members_) member.synced += member.sync_time;
   const pb::CommitRecord written = record();
   if (world_.tracing()) world_.Trace("etcd", "holds {}", written.ShortDebugString());
   on_change_(written);
   return true;
+}
+
+void Etcd::MoveLeader(const std::string& name) {
+  const auto is_named = [&](const Member& member) { return member.node.name() == name; };
+  leader_ = std::ranges::find_if(members_, is_named) - members_.begin();
+  world_.Count("etcd's lead moved");
+}
+
+std::vector<EtcdMemberReport> Etcd::Reports() const {
+  std::vector<EtcdMemberReport> reports;
+  for (const Member& member : members_) {
+    const bool leads = &member == &members_[leader_];
+    reports.push_back({.node = member.node, .leads = leads, .could_lead = true, .in_use = leads});
+    AddMeter(pb::Meter::ETCD_SYNC, {member.synced}, reports.back().meters);
+  }
+  return reports;
 }
 
 pb::CommitRecord Etcd::record() const { return ParseRecord(values_.back()); }

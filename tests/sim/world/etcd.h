@@ -31,6 +31,7 @@ class Etcd {
   using Filter = std::function<Fate(const Process& caller, const std::optional<Swap>&)>;
 
   static constexpr Duration kTimeout = 400ms;
+  static constexpr size_t kMembers = 3;
 
   // An operator's own etcd cannot tell its lives apart.
   Etcd(World& world, bool is_own, Listener on_change)
@@ -53,11 +54,24 @@ class Etcd {
   // As when every member is put back with its memory, so that the record still looks proved.
   void RestoreUnnoticed(const std::string& value);
 
+  // Its members are only as real as their speed. Every request waits for the leader's disk.
+  void AddMember(pb::Node node) { members_.push_back({std::move(node)}); }
+  void set_sync_time(size_t member, Duration time) { members_.at(member).sync_time = time; }
+  size_t leader() const { return leader_; }
+  void MoveLeader(const std::string& name);
+  std::vector<EtcdMemberReport> Reports() const;
+
   // For scripts: decides each request's fate. A held request times out, and runs at ReleaseHeld.
   void set_filter(Filter filter) { filter_ = std::move(filter); }
   void ReleaseHeld();
 
  private:
+  struct Member {
+    pb::Node node;
+    Duration sync_time{};
+    Duration synced{};
+  };
+
   Fate Judge(const Process& caller, const std::optional<Swap>& swap);
   // Returns whether it changed the value.
   bool Run(const std::optional<Swap>& swap);
@@ -71,6 +85,8 @@ class Etcd {
   uint64_t timeout_percent_ = 0;
   bool down_ = false;
   std::set<Peer> cut_off_;
+  std::vector<Member> members_;
+  size_t leader_ = 0;
   Filter filter_;
   std::vector<std::optional<Swap>> held_;
 };

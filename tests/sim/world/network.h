@@ -50,6 +50,7 @@ class Network {
   void set_bandwidth(const Process& process, const Bandwidth& bandwidth) {
     wires_.Limit(process, bandwidth);
   }
+  void ResetBandwidth(const Process& process) { wires_.ResetLimit(process); }
   // Each process has a machine to itself until this moves it. It then shares that machine's link.
   void ShareMachine(const Process& process, const Process& with) {
     wires_.ShareMachine(process, with);

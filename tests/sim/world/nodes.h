@@ -37,6 +37,8 @@ class CoordinatorProcess : public Hosted<CoordinatorHost> {
   void ReadRecord(Done done) override;
   void SwapRecord(std::string expected, std::string desired, Done done) override;
   uint64_t RecordLife() const override { return life_; }
+  std::vector<EtcdMemberReport> WatchEtcd() override { return etcd_.Reports(); }
+  void PreferEtcdMember(const std::string& name) override { etcd_.MoveLeader(name); }
   int64_t UnixMillis() const override;
 
  private:

@@ -49,12 +49,14 @@ void Process::Pause() {
   if (!running_ || paused_) return;
   world_.Trace(name_, "is paused");
   paused_ = true;
+  paused_at_ = world_.now();
 }
 
 void Process::Resume() {
   if (!paused_) return;
   world_.Trace(name_, "resumes");
   paused_ = false;
+  time_paused_ += world_.now() - paused_at_;
   // Sockets, timers and threads wake in no particular order.
   for (auto& event : std::exchange(deferred_, {})) {
     After(random().Between(0us, 500us), std::move(event));

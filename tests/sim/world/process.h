@@ -71,6 +71,8 @@ class Process {
 
   bool running_ = false;
   bool paused_ = false;
+  Duration paused_at_{};
+  Duration time_paused_{};
   bool refuses_connections_ = true;
   uint64_t life_ = 0;
   Time epoch_;  // No two machines' clocks agree.
@@ -105,6 +107,7 @@ class Hosted : public Process, public Interface {
   void Disconnect(Peer peer) override { network_.Break(*this, peer); }
   size_t Backlog(Peer to) const override { return network_.Backlog(*this, to); }
   Progress ProgressWith(Peer peer) const override { return ProgressOf(peer); }
+  Duration TimeStalled() const override { return time_paused_; }
   void Log(std::string_view text) override { world_.Trace(name(), "says: {}", text); }
 };
 

@@ -39,6 +39,7 @@ class Wires {
 
   void Limit(const Bandwidth& bandwidth) { usual_ = bandwidth; }
   void Limit(const Process& process, const Bandwidth& bandwidth);
+  void ResetLimit(const Process& process) { own_.erase(MachineOf(process)); }
   void ShareMachine(const Process& process, const Process& with);
   Peer MachineOf(const Process& process) const;
 

@@ -5,6 +5,11 @@
 #include "core/protocol/timing/replication.h"
 
 namespace paceline {
+namespace {
+
+constexpr uint64_t kMostPingBytes = 1 << 10;  // Of all that may be on their way.
+
+}  // namespace
 
 void PrimaryWatch::OnNewTerm(uint32_t shard, Peer peer) {
   // A new term, as after a takeover, does not mend the link.
@@ -29,7 +34,7 @@ void PrimaryWatch::Hear(Primary& primary, Time heard) {
   // The end of a cut says nothing of the load, and must not hide the next one.
   const Duration took = heard - primary.quiet_since.value_or(heard);
   if (!IsSilent(primary) && took >= Slowness()) slowest_answer_ = {took, heard};
-  primary.presumed_silent = false;
+  primary.presumed_silent = primary.ignores_packets = false;
   primary.quiet_since = heard;
 }
 
@@ -51,8 +56,12 @@ void PrimaryWatch::Tick() {
       primary.moved = progress.heard.value_or(now);
       Hear(primary, primary.moved);
     }
-    // Pings that a machine takes do not show that its process is back.
-    if (IsSilent(primary)) continue;
+    if (progress.stalled >= timing::kTurnLapse) primary.ignores_packets = true;
+    // Pings that a machine takes do not show that its process is back. But nothing can answer a
+    // slice that is still on its way, and a machine takes only so much for a process that hangs.
+    const bool takes_slice = progress.undelivered_bytes > kMostPingBytes && progress.stalled == 0s;
+    if (takes_slice) primary.ignores_packets = false;
+    if (IsSilent(primary) && !takes_slice) continue;
     // A backlog alone waits for a handshake.
     if (progress.undelivered_bytes > 0 || host_.Backlog(primary.peer) > 0)
       primary.moved = std::max(primary.moved, now - progress.stalled);
@@ -71,12 +80,19 @@ Duration PrimaryWatch::Slowness() const {
   return host_.Now() - slowest_answer_.at < timing::kSlownessLifetime ? slowest_answer_.took : 0s;
 }
 
-bool PrimaryWatch::IsSilent(const Primary& primary) const {
-  if (primary.presumed_silent) return true;
-  if (!primary.quiet_since) return false;
+Duration PrimaryWatch::Patience(const Primary& primary) const {
+  // Its machine answers, so no link is cut, and other answers are late too. This one most likely
+  // waits for TCP's next try at a full link. Were it paused, the coordinator would miss its beats.
+  if (!primary.ignores_packets && Slowness() >= timing::kWatchAfter)
+    return timing::kLongestCrowding;
   // As a job starts, every process connects and loads at once, and no answer has shown the load.
-  const Duration least = primary.has_answered ? timing::kPrimarySilence : timing::kLongestStall;
-  return host_.Now() - *primary.quiet_since > std::max(least, 3 * Slowness());
+  return primary.has_answered ? timing::kPrimarySilence : timing::kLongestStall;
+}
+
+bool PrimaryWatch::IsSilent(const Primary& primary) const {
+  return primary.presumed_silent ||
+         (primary.quiet_since &&
+          host_.Now() - *primary.quiet_since > std::max(Patience(primary), 3 * Slowness()));
 }
 
 bool PrimaryWatch::IsSilent(Peer peer) const {

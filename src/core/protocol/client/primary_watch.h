@@ -33,6 +33,7 @@ class PrimaryWatch {
     Peer peer = 0;
     bool has_answered = false;     // It, or an earlier primary of its shard.
     bool presumed_silent = false;  // It has not answered, and nor does it answer a neighbour.
+    bool ignores_packets = false;  // Its machine has, since it was last heard.
     std::optional<Time> quiet_since;
     Time asked;
     Time moved;
@@ -41,6 +42,7 @@ class PrimaryWatch {
   void Hear(Primary& primary, Time heard);
   // The longest that any primary has been quiet lately, and was then heard in time.
   Duration Slowness() const;
+  Duration Patience(const Primary& primary) const;
   bool IsSilent(const Primary& primary) const;
 
   Host& host_;

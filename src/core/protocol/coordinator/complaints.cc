@@ -74,7 +74,6 @@ void Complaints::Review(ClientRoster& clients, bool servers_at_fault) {
   const Duration lone_price =
       std::max(price, std::min(witnesses * price, timing::kLongestStall - timing::kPrimarySilence));
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
-    shards_[shard].short_of_memory = clients.tally().awaiting_memory > 0;
     const Loss& loss = losses[shard];
     shards_[shard].costly =
         loss.in_all > std::max(workers_ * price, lone_price) || loss.in_waiting > lone_price;

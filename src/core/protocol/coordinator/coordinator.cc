@@ -129,6 +129,8 @@ void Coordinator::OnNodeMessage(Peer from, Message& message) {
       return OnRelay(from, std::move(message));
     case pb::Envelope::kFarewell:
       return keeper_.OnFarewell(envelope.farewell());
+    case pb::Envelope::kStandbyBeat:
+      return leaders_.OnStandbyBeat(from, envelope.standby_beat());
     case pb::Envelope::kSpareOffer:
       return roster_.OnOffer(from, envelope.spare_offer());
     case pb::Envelope::kPromiseReply:
@@ -138,8 +140,6 @@ void Coordinator::OnNodeMessage(Peer from, Message& message) {
       if (message.payload.empty()) message.payload = {Serialize(envelope.ledger_reply())};
       if (recovery_) recovery_->OnLedger(Parse<pb::LedgerState>(message.payload[0]));
       return FollowGeneration();
-    case pb::Envelope::BODY_NOT_SET:  // A standby keeps its connection open.
-      return;
     default:
       throw InvalidArgument("a coordinator cannot take this kind of message");
   }
@@ -169,6 +169,8 @@ void Coordinator::Tick() {
        .awaited = recovery_ ? recovery_->awaited() : 0});
   if (recovery_) recovery_->Tick();
   FollowGeneration();
+  health_.Tick();
+  leaders_.Tick(sequencer_.has_value());
   if (sequencer_) sequencer_->Tick();
   if (sequencer_ && sequencer_->Stranded()) Resign(generation_);
 }
@@ -207,7 +209,7 @@ void Coordinator::FollowGeneration() {
   }
   if (!recovery_ || !recovery_->result()) return;
   roster_.BeginEra(recovery_->result()->era);
-  sequencer_.emplace(config_, host_, roster_, hearing_, keeper_, *recovery_->result());
+  sequencer_.emplace(config_, host_, roster_, hearing_, health_, keeper_, *recovery_->result());
   recovery_.reset();
 }
 
@@ -233,6 +235,7 @@ pb::Status Coordinator::Status(const pb::StatusRequest& request) const {
     *status.add_spares() = Describe(roster_, spare);
   if (sequencer_) {
     sequencer_->FillStatus(request, status);
+    for (std::string& warning : health_.Warnings()) status.add_warnings(std::move(warning));
   } else if (recovery_) {
     for (const auto& [name, node] : recovery_->servers()) {
       if (roster_.FindServer(name) == nullptr) *status.add_spares()->mutable_node() = node;

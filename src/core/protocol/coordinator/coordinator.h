@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "core/protocol/coordinator/coordinator_host.h"
+#include "core/protocol/coordinator/leaders.h"
 #include "core/protocol/coordinator/record_keeper.h"
 #include "core/protocol/coordinator/recovery.h"
 #include "core/protocol/coordinator/replica_roster.h"
@@ -46,6 +47,8 @@ class Coordinator {
   ReplicaRoster roster_;
   Hearing hearing_{host_, roster_};
   RecordKeeper keeper_;
+  MachineHealth health_{config_, host_, roster_};
+  Leaders leaders_{config_, host_, roster_, keeper_, health_};
   uint64_t generation_ = 0;
   std::optional<Recovery> recovery_;
   std::optional<Sequencer> sequencer_;

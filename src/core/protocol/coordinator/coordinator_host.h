@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/protocol/host.h"
+#include "core/protocol/meter.h"
 #include "core/protocol/wire/bound_range.h"
 
 namespace paceline {
@@ -13,6 +14,15 @@ namespace paceline {
 // What etcd held once a request had run; empty if it held nothing. None if etcd did not answer in
 // time, in which case a swap may have happened, or may yet happen.
 using RecordAnswer = std::optional<std::string>;
+
+// A member of the bundled etcd that answers this coordinator.
+struct EtcdMemberReport {
+  pb::Node node;
+  Meters meters;
+  bool leads = false;
+  bool could_lead = false;  // It follows a leader, and its log grows.
+  bool in_use = false;      // This coordinator's requests go to it.
+};
 
 class CoordinatorHost : public Host {
  public:
@@ -24,6 +34,10 @@ class CoordinatorHost : public Host {
   // Of the latest answer. An etcd has forgotten nothing between two answers with the same life, so
   // it draws a new one whenever it starts from its disks. 0 if it cannot tell.
   virtual uint64_t RecordLife() const = 0;
+  // The members are watched only while this is called. Empty if there is no lead to move.
+  virtual std::vector<EtcdMemberReport> WatchEtcd() = 0;
+  // Sends requests to that member, and has it lead. Either may fail.
+  virtual void PreferEtcdMember(const std::string& name) = 0;
   // For the operator's list of events only.
   virtual int64_t UnixMillis() const = 0;
 };

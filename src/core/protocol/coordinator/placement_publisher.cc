@@ -13,7 +13,7 @@ void PlacementPublisher::Review(uint32_t shard) {
     if (roster_.Serving(roster_.slot({shard, slot}))) serving |= 1U << slot;
   }
   if (std::exchange(serving_[shard], serving) != serving) Outdate();
-  const uint32_t slow = primaries_.slow_slots(shard);
+  const uint32_t slow = primaries_.SlowSlots(shard);
   if (std::exchange(slow_[shard], slow) != slow) Outdate();
 }
 

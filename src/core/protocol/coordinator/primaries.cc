@@ -17,10 +17,11 @@ constexpr int kMostDoublings = 5;
 
 }  // namespace
 
-Primaries::Primaries(const Host& host, const ReplicaRoster& roster, EventLog& event_log,
-                     const Inheritance& inheritance)
+Primaries::Primaries(const Host& host, const ReplicaRoster& roster, const MachineHealth& health,
+                     EventLog& event_log, const Inheritance& inheritance)
     : host_(host),
       roster_(roster),
+      health_(health),
       event_log_(event_log),
       started_(host.Now()),
       committed_version_(inheritance.committed_version),
@@ -45,7 +46,7 @@ std::optional<Primaries::Change> Primaries::Place(uint32_t index, const Occasion
                   sitting.beat.boot() != shard.primary_boot ? "restarted" : "is unreachable"};
   }
   std::string_view fault = occasion.stall;
-  const bool is_slow = Harm(index, *shard.primary).second;
+  const bool is_slow = !IsFit(index, *shard.primary, kBePrimary);
   if (shard.reach.costly || is_slow) {
     shard.troubled_at = host_.Now();
     if (CouldDoBetter(index))
@@ -96,8 +97,21 @@ void Primaries::Apply(const Change& change, Stamp term) {
   shard.reach.costly = false;
 }
 
-std::pair<uint32_t, bool> Primaries::Harm(uint32_t shard, uint32_t slot) const {
-  return {shards_[shard].reach.unreached[slot], (shards_[shard].slow >> slot & 1U) != 0};
+bool Primaries::IsFit(uint32_t shard, uint32_t slot, Duty duty) const {
+  return health_.IsFit(roster_.slot({shard, slot}).peer, duty);
+}
+
+uint32_t Primaries::SlowSlots(uint32_t shard) const {
+  uint32_t slots = 0;
+  for (uint32_t slot = 0; slot < roster_.voters(); ++slot) {
+    if (!IsFit(shard, slot, kServeReads)) slots |= 1U << slot;
+  }
+  return slots;
+}
+
+std::tuple<uint32_t, bool, bool> Primaries::Harm(uint32_t shard, uint32_t slot) const {
+  return {shards_[shard].reach.unreached[slot], !IsFit(shard, slot, kBePrimary),
+          !IsFit(shard, slot, kServeReads)};
 }
 
 // Each such change lessens the harm, so they cannot go round in circles unless the faults do. Then

@@ -3,9 +3,11 @@
 #include <map>
 #include <optional>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "core/protocol/coordinator/event_log.h"
+#include "core/protocol/coordinator/machine_health.h"
 #include "core/protocol/coordinator/recovery.h"
 #include "core/protocol/coordinator/replica_roster.h"
 
@@ -15,7 +17,6 @@ namespace paceline {
 struct Reach {
   std::vector<uint32_t> unreached;  // By slot: the workers that it does not answer.
   bool costly = false;              // The primary's silence has cost as much as a change would.
-  bool short_of_memory = false;     // Some worker waits for it, here or at another shard.
 };
 
 // Which replica is each shard's primary, and which should be. It proposes changes, and the director
@@ -33,8 +34,8 @@ class Primaries {
     bool handing_over = false;  // Some shard is due to go home, and no round is open.
   };
 
-  Primaries(const Host& host, const ReplicaRoster& roster, EventLog& event_log,
-            const Inheritance& inheritance);
+  Primaries(const Host& host, const ReplicaRoster& roster, const MachineHealth& health,
+            EventLog& event_log, const Inheritance& inheritance);
 
   std::optional<uint32_t> of(uint32_t shard) const { return shards_[shard].primary; }
   // The primary, or else the slot that is expected to become it.
@@ -46,9 +47,8 @@ class Primaries {
 
   void OnCommit(Version version);
   void OnReach(uint32_t shard, const Reach& reach) { shards_[shard].reach = reach; }
-  // A bit for each slot.
-  void OnSlowSlots(uint32_t shard, uint32_t slots) { shards_[shard].slow = slots; }
-  uint32_t slow_slots(uint32_t shard) const { return shards_[shard].slow; }
+  // A bit for each slot that reads should avoid.
+  uint32_t SlowSlots(uint32_t shard) const;
 
   // A primary sits at home if that serves the fleet as well as any replica, and else where it is
   // served best. None if it should stay.
@@ -67,7 +67,6 @@ class Primaries {
     Stamp term = 0;
     Time named_at;
     Reach reach;
-    uint32_t slow = 0;
     Time troubled_at;      // When it was named, or last seemed to do harm.
     bool settled = false;  // It has served well for a while.
     int strikes = 0;
@@ -76,8 +75,9 @@ class Primaries {
   };
 
   std::optional<Change> Fill(uint32_t shard) const;
-  // The workers that it would not answer, and whether it is slow. Less is better.
-  std::pair<uint32_t, bool> Harm(uint32_t shard, uint32_t slot) const;
+  bool IsFit(uint32_t shard, uint32_t slot, Duty duty) const;
+  // The workers that it would not answer, and how slow it is. Less is better.
+  std::tuple<uint32_t, bool, bool> Harm(uint32_t shard, uint32_t slot) const;
   std::optional<uint32_t> Best(uint32_t shard, std::optional<uint32_t> other_than) const;
   uint32_t HomeOf(uint32_t shard) const { return shard % roster_.voters(); }
   // The versions that it has yet to apply, past a few.
@@ -88,6 +88,7 @@ class Primaries {
 
   const Host& host_;
   const ReplicaRoster& roster_;
+  const MachineHealth& health_;
   EventLog& event_log_;
   const Time started_;
   Version committed_version_;

@@ -12,6 +12,9 @@ namespace {
 
 // A process that has died can leave one write on its way.
 constexpr int kWritesOfTheLiving = 2;
+// A holder that gives way writes nothing for this long, so that its successor's swap finds the
+// value that it read. Both may go through a slow member of etcd.
+constexpr Duration kTimeToTakeOver = timing::kRecordSilence - 2 * timing::kRecordWatchGap;
 
 }  // namespace
 
@@ -47,11 +50,20 @@ void RecordKeeper::OnFarewell(uint64_t generation) {
 }
 
 void RecordKeeper::SayFarewell() {
+  for (const pb::Node& node : config_.coordinators) {
+    if (node.name() != config_.name) SendFarewell(node.name());
+  }
+}
+
+void RecordKeeper::GiveWayTo(const std::string& standby) {
+  gave_way_at_ = host_.Now();
+  SendFarewell(standby);
+}
+
+void RecordKeeper::SendFarewell(const std::string& coordinator) {
   Message message;
   message.envelope.set_farewell(record_.generation());
-  for (const pb::Node& node : config_.coordinators) {
-    if (node.name() != config_.name) host_.Send(PeerOfNode(node.name()), message);
-  }
+  host_.Send(PeerOfNode(coordinator), std::move(message));
 }
 
 // By this process's predecessor, or by its twin: a coordinator that moves runs twice for a while.
@@ -84,7 +96,9 @@ void RecordKeeper::Watch() {
     const Progress progress = host_.ProgressWith(holder);
     holder_stalled_ = progress.stalled > timing::kRecordSilence;
     round_trip_.Add(progress.round_trip, asked_at_);
-    host_.Send(holder, {});
+    Message message;
+    *message.envelope.mutable_standby_beat() = standby_beat_;
+    host_.Send(holder, std::move(message));
   }
   host_.ReadRecord(std::bind_front(&RecordKeeper::OnRead, this, asked_at_));
 }
@@ -246,7 +260,7 @@ uint64_t RecordKeeper::RequestConfirmation() {
 }
 
 void RecordKeeper::WriteIfDue() {
-  if (!holding_ || busy_) return;
+  if (!holding_ || busy_ || gave_way_at_ > host_.Now() - kTimeToTakeOver) return;
   const Duration interval = standing_.cut_off && record_.cut_off()
                                 ? timing::kRecordWriteGapWhenCutOff
                                 : timing::kRecordWriteGap;

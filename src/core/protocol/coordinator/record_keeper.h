@@ -36,12 +36,16 @@ class RecordKeeper {
   };
 
   void Tick(const Standing& standing);
+  // What a standby tells the holder, each time that it reads the record.
+  void set_standby_beat(pb::StandbyBeat beat) { standby_beat_ = std::move(beat); }
   void OnDisconnect(Peer peer);
   // Its holder has given this generation up, so there is no need to wait for its silence.
   void OnFarewell(uint64_t generation);
 
   // Tells the other coordinators to take the record's generation over at once.
   void SayFarewell();
+  // Tells only this one. The holder goes on if it does not take over.
+  void GiveWayTo(const std::string& standby);
 
   // The generation that this coordinator holds; 0 while it stands by.
   uint64_t generation() const { return holding_ ? record_.generation() : 0; }
@@ -91,6 +95,7 @@ class RecordKeeper {
   bool HeldByNamesake() const;
   bool TwinLeads() const;
   void UnseatTwin();
+  void SendFarewell(const std::string& coordinator);
   bool HolderIsHeard() const;
   bool BetterPlaced() const;
   bool ShouldClaim(Time asked) const;
@@ -106,9 +111,11 @@ class RecordKeeper {
   bool holding_ = false;
   bool busy_ = false;
   Standing standing_;
+  pb::StandbyBeat standby_beat_;
   Time generation_since_;
   Time asked_at_;
   Time answered_at_;
+  std::optional<Time> gave_way_at_;
   uint64_t highest_generation_ = 0;
 
   std::optional<Time> unchanged_since_;

@@ -310,6 +310,10 @@ bool ReplicaRoster::HasMajority(uint32_t shard) const {
   return Majority(shard, [this](const Slot& slot) { return Serving(slot); });
 }
 
+bool ReplicaRoster::IsWhole(uint32_t shard) const {
+  return std::ranges::all_of(slots_[shard], [this](const Slot& slot) { return Serving(slot); });
+}
+
 // A new generation gathers its promises directly, so relays excuse only a holder, and only a stall.
 bool ReplicaRoster::CutOff() const {
   const auto answers = [this](const Slot& slot) {

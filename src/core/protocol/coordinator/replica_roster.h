@@ -121,6 +121,8 @@ class ReplicaRoster {
     return std::ranges::count_if(slots, holds) - leaver > voters() / 2;
   }
   bool HasMajority(uint32_t shard) const;
+  // Whether all of its replicas serve.
+  bool IsWhole(uint32_t shard) const;
   // Whether no majority of some shard is reachable, caught up or not.
   bool CutOff() const;
   bool HearsDirectly(const Slot& slot) const;

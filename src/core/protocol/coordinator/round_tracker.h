@@ -25,6 +25,8 @@ class RoundTracker {
   bool Prepared() const { return round_ && round_->shards_left == 0; }
   // Whether the round is open, and the shard has yet to log it.
   bool Awaits(uint32_t shard) const { return round_ && !shards_[shard].prepared; }
+  // The same, until it has reached a majority. The rest is up to their disks.
+  bool AwaitsDelivery(uint32_t shard) const;
   // Whether the shard would also have a majority with its newcomer assigned.
   bool PreparedWithNewcomer(uint32_t shard) const { return shards_[shard].with_newcomer; }
   // Of the round that was last prepared.

@@ -24,7 +24,8 @@ namespace paceline {
 class Sequencer {
  public:
   Sequencer(const CoordinatorConfig& config, CoordinatorHost& host, const ReplicaRoster& roster,
-            Hearing& hearing, RecordKeeper& keeper, const Inheritance& inheritance);
+            Hearing& hearing, MachineHealth& health, RecordKeeper& keeper,
+            const Inheritance& inheritance);
   Sequencer(const Sequencer&) = delete;
   Sequencer& operator=(const Sequencer&) = delete;
 

@@ -8,15 +8,16 @@
 
 namespace paceline {
 
-ShardDirector::ShardDirector(Host& host, const ReplicaRoster& roster, RecordKeeper& keeper,
-                             const CapacityWatch& capacity, EventLog& event_log,
-                             const Inheritance& inheritance)
+ShardDirector::ShardDirector(Host& host, const ReplicaRoster& roster, MachineHealth& health,
+                             RecordKeeper& keeper, const CapacityWatch& capacity,
+                             EventLog& event_log, const Inheritance& inheritance)
     : host_(host),
       roster_(roster),
+      health_(health),
       keeper_(keeper),
       capacity_(capacity),
       event_log_(event_log),
-      primaries_(host, roster, event_log, inheritance),
+      primaries_(host, roster, health, event_log, inheritance),
       round_(host, roster, primaries_),
       placement_(roster, primaries_),
       stamp_(keeper.first_stamp()),
@@ -93,11 +94,14 @@ void ShardDirector::OnSlotsChanged() {
 void ShardDirector::Review() {
   available_ = true;
   newcomer_ready_ = false;
-  speeds_.Review(committed_version_);
+  // What happened during a stall of this process is unknown.
+  const Duration elapsed = std::min(host_.Now() - reviewed_, timing::kReplicaTick);
+  reviewed_ = host_.Now();
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
-    for (uint32_t index = 0; index < shards_[shard].slots.size(); ++index)
+    for (uint32_t index = 0; index < shards_[shard].slots.size(); ++index) {
       ReviewSlot({shard, index});
-    primaries_.OnSlowSlots(shard, speeds_.SlowSlots(shard));
+      TimeReplica({shard, index}, elapsed);
+    }
     placement_.Review(shard);
     ReviewMajority(shard);
     Name(primaries_.Place(shard, {}));
@@ -129,6 +133,21 @@ void ShardDirector::ReviewSlot(Position at) {
   const bool overdue = *heard.heard - slot.directed_at > timing::kRepeatDirective;
   const bool unheard = overdue && heard.beat.directive_seen() < slot.directive;
   if (newly_confirmed || unheard) Direct(at, true);
+}
+
+// The two tasks whose start or end only the coordinator sees.
+void ShardDirector::TimeReplica(Position at, Duration elapsed) {
+  const ReplicaRoster::Slot& heard = roster_.slot(at);
+  if (!roster_.Serving(heard)) return;
+  const RoundId round = heard.beat.received_round();
+  const bool is_new = std::exchange(shards_[at.shard].slots[at.index].timed_round, round) != round;
+  const uint64_t bytes = is_new ? heard.beat.received_bytes() : 0;
+  const bool lags = heard.beat.applied_version() < committed_version_ &&
+                    heard.heard > reviewed_ - 2 * timing::kReplicaBeatGap;
+  health_.OnEffort(heard.peer, pb::Meter::KEEP_UP, {lags ? elapsed : 0s, bytes});
+  if (primaries_.of(at.shard) != at.index) return;
+  health_.OnEffort(heard.peer, pb::Meter::DELIVER,
+                   {round_.AwaitsDelivery(at.shard) ? elapsed : 0s, bytes});
 }
 
 void ShardDirector::ReviewMajority(uint32_t shard) {
@@ -268,7 +287,6 @@ std::vector<std::string> ShardDirector::Warnings() const {
                                      by_disk ? "its disk does not answer" : "no peer sends them"));
     }
   }
-  if (std::string slow = speeds_.Describe(); !slow.empty()) warnings.push_back(std::move(slow));
   return warnings;
 }
 

@@ -10,7 +10,6 @@
 #include "core/protocol/coordinator/placement_publisher.h"
 #include "core/protocol/coordinator/record_keeper.h"
 #include "core/protocol/coordinator/round_tracker.h"
-#include "core/protocol/coordinator/speed_watch.h"
 
 namespace paceline {
 
@@ -18,8 +17,9 @@ namespace paceline {
 // primary, and keeps each replica told of its role and of what is committed.
 class ShardDirector {
  public:
-  ShardDirector(Host& host, const ReplicaRoster& roster, RecordKeeper& keeper,
-                const CapacityWatch& capacity, EventLog& event_log, const Inheritance& inheritance);
+  ShardDirector(Host& host, const ReplicaRoster& roster, MachineHealth& health,
+                RecordKeeper& keeper, const CapacityWatch& capacity, EventLog& event_log,
+                const Inheritance& inheritance);
   ShardDirector(const ShardDirector&) = delete;
   ShardDirector& operator=(const ShardDirector&) = delete;
 
@@ -29,10 +29,7 @@ class ShardDirector {
   void OnBeat(ReplicaRoster::Position at);
   // Call when the roster has changed who sits where.
   void OnSlotsChanged();
-  void OnReach(uint32_t shard, const Reach& reach) {
-    primaries_.OnReach(shard, reach);
-    if (reach.short_of_memory) speeds_.OnMemoryShort();
-  }
+  void OnReach(uint32_t shard, const Reach& reach) { primaries_.OnReach(shard, reach); }
   // Acts on timeouts and lost connections.
   void Review();
 
@@ -72,6 +69,7 @@ class ShardDirector {
     bool rebuild = false;
     Stamp directive = 0;  // The last that it must have seen.
     Time directed_at;
+    RoundId timed_round = 0;  // The last whose bytes were counted.
   };
   struct Shard {
     std::vector<Slot> slots;
@@ -81,6 +79,7 @@ class ShardDirector {
   };
 
   void ReviewSlot(Position at);
+  void TimeReplica(Position at, Duration elapsed);
   void ReviewMajority(uint32_t shard);
   void CompareDigests(Position at);
   void NoteRebuild(const ReplicaRoster::Slot& slot);
@@ -100,15 +99,16 @@ class ShardDirector {
 
   Host& host_;
   const ReplicaRoster& roster_;
+  MachineHealth& health_;
   RecordKeeper& keeper_;
   const CapacityWatch& capacity_;
   EventLog& event_log_;
   Primaries primaries_;
   RoundTracker round_;
-  SpeedWatch speeds_{host_, roster_, primaries_, round_};
   PlacementPublisher placement_;
 
   Stamp stamp_;
+  Time reviewed_ = host_.Now();
   std::vector<Shard> shards_;
   std::map<Peer, std::pair<uint64_t, uint32_t>> rebuilds_noted_;  // A boot, and its count.
   std::set<Peer> last_heard_as_standby_;

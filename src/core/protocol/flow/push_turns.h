@@ -28,7 +28,7 @@ class PushTurns {
   void OnProgress();
   void Tick();
   bool Shed() { return turns_.Shed(); }
-  Duration BusyTime() const { return turns_.BusyTime(); }
+  Effort TotalEffort() const { return turns_.TotalEffort(); }
   void set_yielding(bool yielding) { turns_.set_yielding(yielding); }
 
  private:

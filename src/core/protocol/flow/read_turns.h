@@ -18,6 +18,7 @@ class ReadTurns {
   void OnRequest(Peer from, Message message);
   void OnEnd(Peer from, const pb::ReadRequest& request);
   void Tick();
+  Effort TotalEffort() const { return turns_.TotalEffort(); }
   void GiveUpPieces() { pieces_.GiveUp(); }
   void GiveWayAfter(Duration limit) { pieces_.GiveWayAfter(limit); }
   // Only one of the two may hold the tables still.

@@ -38,6 +38,7 @@ TurnQueue::Turn* TurnQueue::Next() {
 void TurnQueue::Grant(Turn& turn) {
   waiting_.erase(turn.rank);
   if (turn.timed && timed_holders_++ == 0) busy_since_ = host_.Now();
+  if (turn.timed) timed_bytes_ += turn.bytes;
   holders_.push_back(&turn);
   granted_.Add(turn.bytes);
   reserved_bytes_ += turn.bytes;

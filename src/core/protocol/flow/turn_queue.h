@@ -6,6 +6,7 @@
 #include "core/protocol/flow/flow_window.h"
 #include "core/protocol/flow/rank.h"
 #include "core/protocol/host.h"
+#include "core/protocol/meter.h"
 
 namespace paceline {
 
@@ -33,7 +34,7 @@ class TurnQueue {
     Peer peer = 0;
     size_t bytes = 0;
     Message request;
-    bool timed = true;  // It counts for BusyTime.
+    bool timed = true;  // It counts for TotalEffort.
 
     State state = State::kWaiting;
     Time moved;  // The last sign that the peer still wants it.
@@ -65,9 +66,9 @@ class TurnQueue {
 
   const std::map<TurnRank, Turn*>& waiting() const { return waiting_; }
   InFlight granted() const { return granted_; }
-  // For how long any timed turn has been granted, in all.
-  Duration BusyTime() const {
-    return busy_ + (timed_holders_ == 0 ? 0s : host_.Now() - busy_since_);
+  // For how long any timed turn has been granted, and the bytes of them all.
+  Effort TotalEffort() const {
+    return {busy_ + (timed_holders_ == 0 ? 0s : host_.Now() - busy_since_), timed_bytes_};
   }
   // Of every turn that is past waiting.
   size_t reserved_bytes() const { return reserved_bytes_; }
@@ -85,6 +86,7 @@ class TurnQueue {
   std::vector<Turn*> holders_;  // The granted ones, in the order of their grants.
   InFlight granted_;
   size_t timed_holders_ = 0;
+  uint64_t timed_bytes_ = 0;
   Duration busy_{};
   Time busy_since_;
   size_t reserved_bytes_ = 0;

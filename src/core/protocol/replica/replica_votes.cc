@@ -217,7 +217,8 @@ pb::ReplicaBeat Replica::Report() const {
   if (const auto key = staging_area_.Withheld()) beat.set_withheld_by(key->first);
   beat.set_received_round(received_.id);
   beat.set_received_bytes(received_.bytes);
-  beat.set_intake_micros(dispatcher_.IntakeTime() / 1us);
+  AddMeter(pb::Meter::WAKE, {host_.TimeStalled()}, *beat.mutable_meters());
+  dispatcher_.AddMeters(*beat.mutable_meters());
   beat.set_rebuilds(rebuilder_.images());
   // A backup that is busy with earlier rounds is on its way to this one too.
   beat.set_progress(archive_.logged_bytes() + served.version);

@@ -27,7 +27,10 @@ class RequestDispatcher {
     reads_.GiveUpPieces();
     observers_reads_.GiveUpPieces();
   }
-  Duration IntakeTime() const { return pushes_.BusyTime(); }
+  void AddMeters(Meters& meters) const {
+    AddMeter(pb::Meter::TAKE_IN, pushes_.TotalEffort(), meters);
+    AddMeter(pb::Meter::ANSWER, reads_.TotalEffort(), meters);
+  }
   // Deltas come first, since they free memory and open the gate.
   void YieldToDeltas(bool in_transit) {
     pushes_.set_yielding(in_transit);

@@ -82,13 +82,22 @@ inline constexpr Duration kLongestHeldSeal = 2 * kLongestEarlyReady;
 static_assert(kLongestHeldSeal + kReplicaTick < kReplicaSilence);
 // No byte of a summed round has reached the backups that lack it.
 inline constexpr Duration kDeltaSilence = kReplicaSilence;
-// A primary may be this much slower than its neighbours, or than earlier rounds, on top of a
-// factor.
+// A sum may take this much longer than earlier rounds did, on top of a factor.
 inline constexpr Duration kSlownessMargin = 2s;
 // The next round tells the log that the last is committed. If none comes, a record of its own does.
 inline constexpr Duration kLongestUnloggedCommit = 2 * kReplicaTick;
 // From then on `status` names the shard that a round waits for.
 inline constexpr Duration kNoticeableRound = 500ms;
+
+// ---- Slow machines
+
+// Machines are compared once in this time.
+inline constexpr Duration kHealthSpan = 500ms;
+static_assert(kHealthSpan > 2 * kStandbyBeatGap);
+// One loses roles once it has been slow for this long, and gets them back once it has been well.
+inline constexpr Duration kSlowSpell = kLongestStall + kHealthSpan;
+// One that is slow again within this time must then be well for twice as long.
+inline constexpr Duration kRelapseWindow = 300s;
 
 // ---- Naming primaries
 
