@@ -106,7 +106,8 @@ the third machine is dead takes 6 s, where a restart took one.
 
 After a cut of 15 s between two followers, `ss` showed their streams still open, with 10 s of back-off left. etcd 3.5.16 did not apply its read timeout of 5 s
 to them, and that is the least it accepts. A relay with `TCP_USER_TIMEOUT` would put a hop into every commit, and setting that option on etcd's socket from outside needs
-a call that containers forbid. Making `can-stop` say no would not help a failure. So hosts watch each other, and one end's member restarts when a link comes back.
+a call that containers forbid. Making `can-stop` say no would not help a failure. So hosts watched each other, and one end's member restarted when a link came back.
+That restarted healthy members too, and [a relay](etcd-relay.md) has replaced it.
 
 ## Slurm and Kubernetes
 

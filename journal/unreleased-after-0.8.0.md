@@ -19,10 +19,10 @@ Its own journal explains each part. Release 0.9.0 takes only fixes from it.
 | Set-ups of scripts need a quick machine | Its waits for events were taken, and its longer limits and retries were not |
 | Weightless steps are missing from snapshots, and age no rows | Not yet taken. Both have open scripts |
 | A step that is dropped just before a `break` is reported only at `close()` | [Fixed otherwise](bugs/step_dropped_before_a_break.md), but for own batches outside `epochs()` |
-| A slow machine keeps its roles, and a hot shard loses its primary | Not yet taken. The fix replaces how speeds are compared (`slow-machines.md` there) |
-| A machine that returns, flaps or is paused stalls the job | Not yet taken. The fix relays etcd's connections (`etcd-relay.md` there) |
-| Workers on full links blame a healthy primary. A quorum is miscounted at a barrier | Not yet taken |
-| Adding a member of etcd takes a read as proof of a majority | Not yet taken. No harm has been shown |
+| A slow machine keeps its roles, and a hot shard loses its primary | [Taken](slow-machines.md), and it now works beside busy machines. Its timing of replicas' disks and its benchmarks were left |
+| A machine that returns, flaps or is paused stalls the job | [Taken](etcd-relay.md) |
+| Workers on full links blame a healthy primary. A quorum is miscounted at a barrier | Both taken: [full links](false-failovers.md#two-more-causes) and [the quorum](bugs/quorum_waits_for_workers_at_a_barrier.md) |
+| Adding a member of etcd takes a read as proof of a majority | [Taken](etcd-relay.md#stale-reads) |
 
 ## What it recorded and left open
 
