@@ -102,7 +102,11 @@ void Checkpoint::RemoveUnlessHeld(const fs::path& folder, const std::function<bo
     removal.emplace(folder, Notice::kRemoval);
     if (IsHeldWithoutLock(folder) || is_needed()) return removal.reset();
     // With its index, what a kill leaves is removed by the next rotation.
-    MoveFolder(folder, removal->path(), kIndexName);
+    if (is_symlink(folder)) {
+      fs::remove(folder);
+    } else {
+      MoveFolder(folder, removal->path(), kIndexName);
+    }
   }
   RemoveDraft(removal->path());
 }

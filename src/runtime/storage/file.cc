@@ -195,6 +195,7 @@ void MoveFolder(const fs::path& from, const fs::path& to, std::string_view last)
   std::error_code refusal;
   fs::rename(from, to, refusal);
   if (!refusal) return File::SyncFolder(fs::absolute(to).parent_path());
+  if (is_symlink(from)) return Rename(from, to);  // Its target's files are not ours to move.
   CreateFolder(to);
   std::vector<fs::path> entries(fs::directory_iterator(from), {});
   std::ranges::partition(entries, [&](const fs::path& entry) { return entry.filename() != last; });

@@ -11,16 +11,20 @@
 namespace paceline {
 namespace {
 
-// A loop that only scores counts its batches by weightless steps, which must not expire the model.
+// All tables age by one clock, and a loop that only scores must not expire the model. So a
+// weightless step counts only if it pushes to every table that has an expiry.
 bool AgesRows(const pb::LedgerState& state, const pb::Step& step) {
   if (WeightOf(step, state.shards()) > 0) return true;
   if (state.rules() < kRulesWithAgeingByAll || !TouchesAny(step.untouched(), state.shards()))
     return false;
-  bool expires = false;
+  const auto expires = [](const pb::TableRecord& table) {
+    return !IsDropped(table) && table.spec().expire_after() > 0;
+  };
+  int pushed = 0;
   ForEachPushedTable(state, step, [&](uint32_t, const pb::TableRecord& table) {
-    if (table.spec().expire_after() > 0) expires = true;
+    if (expires(table)) ++pushed;
   });
-  return expires;
+  return pushed > 0 && pushed == std::ranges::count_if(state.tables(), expires);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 #include <string>
 #include <vector>
@@ -42,10 +43,20 @@ void Merge(Spans& spans, int place) {
   spans.DeleteSubrange(spans[place].workers() > spans[place + 1].workers() ? place + 1 : place, 1);
 }
 
+// To within an eighth, by fixed classes, so that a slow ramp of the batch size cannot pass.
+bool AreAlike(const Span& a, const Span& b) {
+  constexpr int kFinerBits = 49;
+  const auto size_class = [](const Span& span) {
+    return std::bit_cast<uint64_t>(span.examples()) >> kFinerBits;
+  };
+  return a.workers() == b.workers() && size_class(a) == size_class(b);
+}
+
 void MergeMostAlike(Spans& spans) {
   const auto ratio = [&](int place) {
     const auto [few, many] = std::minmax({spans[place].workers(), spans[place + 1].workers()});
-    return static_cast<double>(many) / few;
+    const auto [least, most] = std::minmax({spans[place].examples(), spans[place + 1].examples()});
+    return std::max(static_cast<double>(many) / few, most / least);
   };
   int best = 0;
   for (int place = 1; place + 1 < spans.size(); ++place) {
@@ -67,7 +78,7 @@ Span NoteTurn(Spans& spans, uint64_t turn, const Span& present) {
     if (spans[place].until() == turn + 1) spans.DeleteSubrange(place, 1);
   }
   Insert(spans, place, present, turn + 1);
-  const auto is_alike = [&](int other) { return spans[other].workers() == present.workers(); };
+  const auto is_alike = [&](int other) { return AreAlike(spans[other], present); };
   if (place + 1 < spans.size() && is_alike(place + 1)) Merge(spans, place);
   if (place > 0 && is_alike(place - 1)) Merge(spans, place - 1);
   while (spans.size() > kSpansKept) MergeMostAlike(spans);
@@ -108,17 +119,20 @@ bool IsPastStartTimeout(int64_t millis, const pb::LedgerState& state) {
   return static_cast<double>(millis) / 1000 > state.settings().start_timeout();
 }
 
-// Of a worker that is live or parked.
-bool Trains(const pb::FleetPart& part, const pb::LedgerState& state) {
+// Of a worker that is live or parked. One that is back from a pause, and has yet to push, has
+// stopped only if the others trained on meanwhile.
+bool Trains(const pb::WorkerRecord& worker, const pb::FleetPart& part,
+            const pb::LedgerState& state) {
   if (part.only_watches()) return false;
-  if (part.has_parked_millis())
+  const bool is_back = worker.state() == pb::WorkerRecord::LIVE && !worker.has_pushed();
+  if (part.has_parked_millis() && !is_back)
     return !IsPastStartTimeout(state.pins().millis() - part.parked_millis(), state);
   return !HasIdledSince(part.active_progress(), part.active_millis(), state);
 }
 
 bool AnyoneTrains(const Ledger& ledger) {
   const auto trains = [&](Ledger::Member member) {
-    return Trains(ledger.record(member).part(), ledger.state());
+    return Trains(ledger.record(member), ledger.record(member).part(), ledger.state());
   };
   return std::ranges::any_of(ledger.live(), trains) || std::ranges::any_of(ledger.parked(), trains);
 }
@@ -195,7 +209,7 @@ Span FleetDraft::Present() const {
       const auto changed = changed_.find(member.id);
       const pb::FleetPart& part =
           changed != changed_.end() ? changed->second : ledger_.record(member).part();
-      if (!Trains(part, ledger_.state())) continue;
+      if (!Trains(ledger_.record(member), part, ledger_.state())) continue;
       ++workers;
       known += part.usual_batch() > 0 ? 1 : 0;
       examples += part.usual_batch();
@@ -255,7 +269,8 @@ void JoinFleet(const Ledger& ledger, pb::LedgerState& state, pb::WorkerRecord& w
 }
 
 void NoteParking(const pb::LedgerState& state, pb::WorkerRecord& worker) {
-  if (worker.has_part() && !worker.part().has_parked_millis() && Trains(worker.part(), state))
+  if (worker.has_part() && !worker.part().has_parked_millis() &&
+      Trains(worker, worker.part(), state))
     worker.mutable_part()->set_parked_millis(state.pins().millis());
 }
 
