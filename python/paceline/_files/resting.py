@@ -14,8 +14,9 @@ from paceline._files.finding import Found
 from paceline._files.formats import TEXT, kind_of
 
 REST_SECONDS = 10.0
-# A file server stamps writes by its own clock, so a time this recent does not prove a rest.
-_SECONDS_OF_SKEW = 900.0
+# A file server stamps writes by its own clock, so a time this recent does not prove a rest. A day
+# covers years of drift, and a clock that was set to the time of any zone.
+_SECONDS_OF_SKEW = 24 * 3600.0
 RESTLESS = (
     "is still being written. A pass does not follow a file that grows: give it only finished "
     "files, such as a log's rotated ones"
