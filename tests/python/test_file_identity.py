@@ -380,7 +380,7 @@ def test_a_loop_names_a_log_that_never_rests_and_ends(cluster, folder, tmp_path,
     assert "gone" not in events(cluster)
 
 
-@pytest.mark.parametrize("clock_ahead", [0, 3600])
+@pytest.mark.parametrize("clock_ahead", [0, 3600, -1200, -13 * 3600])
 def test_plain_text_is_taken_once_it_has_rested(cluster, folder, short_rest, clock_ahead):
     write(folder / "a.csv", 0, 3)
     written = time.time()
@@ -390,6 +390,21 @@ def test_plain_text_is_taken_once_it_has_rested(cluster, folder, short_rest, clo
 
 
 # Paths.
+
+
+@pytest.mark.parametrize("earlier", [None, ["id", "state"]])
+def test_a_key_that_is_left_out_later_costs_one_read(
+    cluster, folder, read_through, monkeypatch, earlier
+):
+    write(folder / "state=new/day=1/a.parquet", 0, 30)
+    first = first_batch(cluster, "p", folder, 8, columns=earlier)
+    assert sorted(first + trained(cluster, "p", folder, 8, columns=["id"])) == span(0, 30)
+    assert trained(cluster, "p", folder, 8, columns=["id", "other"]) == []
+    assert read_through == ["a.parquet"] * 2
+    (folder / "state=new").rename(folder / "state=done")
+    write(folder / "state=new/day=1/b.parquet", 30, 40)
+    monkeypatch.delattr(reading.Reader, "_verify")  # Training it takes no second hash.
+    assert trained(cluster, "p", folder, 8, columns=["id"]) == span(30, 40)
 
 
 def test_a_partition_whose_key_begins_with_an_underscore_is_trained(cluster, folder):

@@ -15,6 +15,7 @@ from paceline._files.delta_changes import REWRITTEN, Change, Changes
 from paceline._files.delta_deletes import Deletes
 from paceline._files.delta_file import NOT_AS_LOGGED, DeltaFile
 from paceline._files.delta_memory import Span, spans_of
+from paceline._files.delta_recall import recall_deletes
 from paceline._files.delta_retries import Retries
 from paceline._files.delta_table import Log, Snapshot
 from paceline._files.formats import PARQUET
@@ -104,6 +105,7 @@ class DeltaSource(Source):
         self._retries.forget_paths()  # This survey meets those again that are still wanted.
         if findings.cursor:
             self._next_cursor(findings, self._latest)  # Which refuses another table.
+            self._complete_cursor(survey, findings)
             self._retry_parts(survey, findings, self._latest)
             self._retry_uncounted(survey)
         while cursor := self._next_cursor(findings := survey.ask(), self._latest):
@@ -129,6 +131,21 @@ class DeltaSource(Source):
 
     def is_rewrite(self, cause: str) -> bool:
         return cause.startswith(REWRITTEN)
+
+    def _complete_cursor(self, survey: Survey, findings: Findings) -> None:
+        """One of release 0.8.0 knows only of the deletes that emptied a partition."""
+
+        def snapshot(version: int) -> Snapshot | None:
+            survey.check()
+            return self._snapshot(version)
+
+        while findings.cursor and "thinned" not in json.loads(findings.cursor)["deletes"]:
+            cursor = Cursor.parse(findings.cursor)
+            version = cursor.version if cursor.taken is None else cursor.base or 0
+            changes = Changes(cursor.spans, cursor.deletes, findings.items, self._count)
+            end = replace(cursor, deletes=recall_deletes(changes, version, snapshot))
+            survey.advance(PARQUET, findings.cursor, json.dumps(asdict(end)), [])
+            findings = survey.ask()
 
     def _retry_parts(self, survey: Survey, findings: Findings, latest: Snapshot) -> None:
         """Once a file that failed this worker can be read. A worker that has gone may have set

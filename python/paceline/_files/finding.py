@@ -2,18 +2,19 @@
 
 import glob
 import itertools
+import json
 import os
 import re
 import stat
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cache, cached_property
 from pathlib import Path
 
 from paceline._errors import InvalidArgument
 from paceline._files import stream_log
-from paceline._files.data_file import describe, stamp_of
+from paceline._files.data_file import describe, number_of, stamp_of
 from paceline._files.options import FilePass
 from paceline._files.partitions import Partition, last_keys, values_in
 from paceline._files.survey import shown
@@ -37,10 +38,19 @@ class Found:
     folders: tuple[str, ...]  # Those below the place that the user gave.
     status: os.stat_result
     links: tuple[str, ...] = ()  # The names of all that lead to it, if there are several.
+    unread: tuple[str, ...] = ()  # The keys of `folders` that the pass's `columns` leave out.
+
+    @cached_property
+    def stamp_on_disk(self) -> int:
+        return stamp_of(self.path, self.status)
 
     @cached_property
     def stamp(self) -> int:
-        return stamp_of(self.path, self.status)
+        """The job wants no read of a file whose stamp it knows, so this also covers the unread
+        keys, for which a read gives a hash of their own."""
+        if not self.unread:
+            return self.stamp_on_disk
+        return number_of(json.dumps([self.stamp_on_disk, *self.unread]).encode())
 
     @cached_property
     def shown(self) -> str:
@@ -81,7 +91,16 @@ def find_files(options: FilePass, troubles: dict[Path, str], is_first: bool) -> 
         files, links = _list(places, troubles)
         reals = _real_paths(files, links)
         files = [file for file in files if reals[file.path] in seen]
-    return _without_links(files)
+    files = _without_links(files)
+    return files if options.columns is None else _with_unread(files, options.columns)
+
+
+def _with_unread(files: list[Found], columns: Sequence[str]) -> list[Found]:
+    unread = {
+        folders: tuple(sorted(values_in(folders).keys() - set(columns)))
+        for folders in {file.folders for file in files}
+    }
+    return [replace(file, unread=unread[file.folders]) for file in files]
 
 
 def _real_paths(files: list[Found], links: set[Path]) -> dict[Path, str]:

@@ -256,6 +256,6 @@ class _Naps:
 
 def _is_as_found(file: Found) -> bool:
     try:
-        return stamp_of(file.path, file.path.stat()) == file.stamp
+        return stamp_of(file.path, file.path.stat()) == file.stamp_on_disk
     except OSError:
         return False

@@ -111,7 +111,8 @@ class Reader:
         """Hashes the file again unless its stamp is the part's."""
         details, header = part.details, self._options.header
         stamp, hashed = stamp_of(path, status := path.stat()), self._hashed
-        if stamp != part.stamp and (stamp, part.hash) not in hashed.has_hash:
+        is_as_hashed = stamp == part.stamp or stamp == self._stamps_on_disk.get(part.stamp)
+        if not is_as_hashed and (stamp, part.hash) not in hashed.has_hash:
             size = status.st_size if "folders" in details else part.items
             if size <= _BYTES_TO_HASH_IN_A_STEP:
                 self._verify(part, path, stamp, lambda: None)
@@ -136,6 +137,10 @@ class Reader:
         if file.stamp != stamp or not file.is_unchanged():
             raise Changed
         return file
+
+    @cached_property
+    def _stamps_on_disk(self) -> dict[int, int]:
+        return {file.stamp: file.stamp_on_disk for file in self._files if file.unread}
 
     def verify_wanted(self, pulse: Pulse) -> None:
         """Hashes the files that were too large for `open` to."""
@@ -177,15 +182,12 @@ class Reader:
     def _partition_as_read(self, file: Found) -> list[Partition]:
         """Without the keys that `columns` leaves out, so that a move between such folders makes no
         file new. Equal files that lie in two of them at once are both rows of the table."""
-        if (columns := self._options.columns) is None:
-            return []
-        unread = values_in(file.folders).keys() - set(columns)
-        if not unread:
+        if not file.unread:
             return []
         twins = self._by_mark.get(self._marks.get(file.stamp, ""), ())
         if any(each.partition != file.partition and each.path.exists() for each in twins):
             return []
-        return [{key: value for key, value in file.partition.items() if key not in unread}]
+        return [{key: value for key, value in file.partition.items() if key not in file.unread}]
 
     @cached_property
     def _by_mark(self) -> dict[str, list[Found]]:
