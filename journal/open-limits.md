@@ -30,7 +30,7 @@ The scripts are in tests/bugs/51-stated-limits.
 | A daily edit under yesterday's name is discarded before a `FilePass` | `daily_edit_before_files_is_discarded` |
 | A packed file that 0.7.0 trained is trained again if it returns unpacked, after another that begins alike | `old_file_that_returns_late_is_trained_again` |
 | Parquet that moves between `key=value` folders without `columns=`, or a Delta backfill with a new value in every row, is trained twice | `old_rows_that_look_new_are_trained_twice`, with `--delta` |
-| Text gets no rest if its file server's clock is over 15 minutes behind | `clock_far_behind_trains_half_a_file` |
+| Text gets no rest if its file server's clock is over a day behind | `reset_clock_trains_half_a_file` |
 | After a rollback to the checkpoint of a job that was restored from this one, a list starts again | `rollback_to_a_copys_checkpoint_repeats_batches` |
 | Other `values=` are ignored for a table that began from its module's weights | `other_values_for_a_loaded_table_are_ignored` |
 | While steps are quicker than commits, a row gets too little decay. A lone worker's ended at 0.36, where SGD gives 0.13 | `quick_steps_get_too_little_decay` |
