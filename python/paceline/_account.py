@@ -43,6 +43,7 @@ class Account:
         self.source_holds_batches = False  # As a list does.
         self.changed_below = 0  # One past the last of those that a body has changed in place.
         self.source_state: dict[str, Any] = {}  # As the latest draw has left it.
+        self.draw_changes_state = False
         self._entries: list[Entry] = []
         self._fresh: list[Any] = []  # A batch on its way there.
         self._spares, self._early_copies = Spares(), Spares(of_buffers=True)
@@ -67,11 +68,13 @@ class Account:
 
     def draw(self, source: Iterator[Any], copies: bool) -> bool:
         """False if the source has run out. A copy is safe from a source that refills a buffer."""
+        before = self.source_state or plain_state(source)
         if not self._fresh:
             self._fetch(source)
         self.source_state = plain_state(source)
         if not self._fresh:
             return False
+        self.draw_changes_state = self.source_state != before
         batch = self._early_copies.of(self._fresh[0]) if copies else self._fresh[0]
         entry = Entry(batch, self._entries[-1].number + 1 if self._entries else self.rewinder.used)
         self._entries, self._fresh = [*self._entries, entry], []

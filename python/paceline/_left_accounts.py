@@ -10,7 +10,7 @@ from paceline._bookmark import Bookmark
 from paceline._errors import StepDropped
 from paceline._look_ahead import LookAhead
 from paceline._rewind import Rewinder, can_index, may_index
-from paceline._source_state import can_be_moved, is_all_plain, plain_state
+from paceline._source_state import can_be_moved, plain_state, shows_position
 from paceline._spare import is_standard
 
 
@@ -40,7 +40,7 @@ class LeftAccounts:
 
     def look_ahead(self, account: Account, batches: Iterable[Any]) -> LookAhead | None:
         """None for a source with no position of its own."""
-        return None if isinstance(batches, Sequence) else LookAhead(account, self._bookmark.is_used)
+        return None if isinstance(batches, Sequence) else LookAhead(account, self._bookmark)
 
     def close(self, account: Account) -> None:
         """All of its batches are saved, or the script has been told to begin from its cursor."""
@@ -56,7 +56,7 @@ class LeftAccounts:
         if plain_state(source) != account.source_state:
             return True
         account.settle()
-        if account.waiting() and not is_all_plain(source):
+        if account.waiting() and not shows_position(source, account.draw_changes_state):
             self.close(account)
             raise StepDropped(
                 f"the last loop over this {type(source).__name__} has left batches unsaved, and "

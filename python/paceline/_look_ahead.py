@@ -1,20 +1,21 @@
 """Whether a loop may draw batches early. A cursor that is read from its source would skip them."""
 
 from paceline._account import Account
+from paceline._bookmark import Bookmark
 from paceline._errors import InvalidArgument
 
 
 class LookAhead:
     """For a source that may have a position. A cursor is safe if it has come in its batch."""
 
-    def __init__(self, account: Account, expects_cursors: bool) -> None:
-        self._account = account
-        self._suits_cursors = not expects_cursors
+    def __init__(self, account: Account, bookmark: Bookmark) -> None:
+        self._account, self._bookmark = account, bookmark
+        self._suits_cursors = False
 
     @property
     def is_safe(self) -> bool:
         """Before a step has its batches. The source's first shows whether cursors are pushed."""
-        return self._suits_cursors and self._account.used() > 0
+        return (self._suits_cursors or not self._bookmark.is_used) and self._account.used() > 0
 
     def check(self, cursor: bytes) -> None:
         """Before the step in hand is pushed with it."""

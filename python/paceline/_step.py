@@ -200,7 +200,8 @@ class Step:
                 self._ticket._handle.create("step_push_tuned", *arguments)
         if cursor is not None:
             self._cursor = cursor
-        self._bookmark.note_push(self.clock, cursor, self._loop)
+        has_effect = bool(updates) or cursor is not None  # Or a rollback would undo nothing of it.
+        self._bookmark.note_push(self.clock, cursor, self._loop if has_effect else None)
         return self._ticket
 
     def _extend(self, items: int, timeout: float | None) -> None:

@@ -100,6 +100,39 @@ def test_a_look_at_the_cursor_loses_no_batch_in_silence(cluster, worker, has_fil
         assert [key for _, key in worker.steps(reader)] == [0, 1, 2, 3]
 
 
+@pytest.mark.parametrize("moves", [False, True])
+@pytest.mark.parametrize("mode", ["r", "rb"])
+def test_a_file_gives_each_line_once_if_it_is_put_back_or_not(worker, tmp_path, mode, moves):
+    (path := tmp_path / "keys").write_text("0\n1\n2\n")
+    with path.open(mode) as file:
+        next(worker.steps(file))
+        assert worker.cursor is None
+        if moves:
+            file.seek(0)
+        assert [int(line) for _, line in worker.steps(file)] == [0, 1, 2]
+
+
+class Partitions(Reader):
+    def __init__(self, offsets):
+        self.offsets, self.end = offsets, 3
+
+    place = property(lambda it: it.offsets[0], lambda it, to: it.offsets.__setitem__(0, to))
+
+
+@pytest.mark.parametrize("moves", [False, True])
+@pytest.mark.parametrize("kind", [list, np.array, collections.deque])
+def test_a_position_in_a_container_is_followed_or_refused(worker, kind, moves):
+    next(worker.steps(reader := Partitions(kind([0]))))
+    assert worker.cursor is None
+    if moves:
+        reader.place = 0
+    if kind is collections.deque:
+        with pytest.raises(paceline.StepDropped, match="chain"):
+            worker.steps(reader)
+    else:
+        assert [key for _, key in worker.steps(reader)] == [0, 1, 2]
+
+
 def test_a_source_that_the_script_has_let_go_is_freed(worker):
     reader = Reader(6)
     alive = weakref.ref(reader)

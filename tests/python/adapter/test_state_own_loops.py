@@ -2,6 +2,7 @@
 
 from contextlib import nullcontext
 from functools import partial
+from itertools import islice
 
 import pytest
 import state_support
@@ -103,3 +104,42 @@ def test_a_late_worker_under_another_name_is_no_restart(job):
         run("second")
     run("second", rank=0)
     assert state_support.in_job(job, "steps") == [1]
+
+
+class Slices(torch.utils.data.IterableDataset):
+    def __init__(self, items):
+        self.items = items
+
+    def __iter__(self):
+        return islice(self.items, 2)
+
+
+SLICES = {
+    "islice": lambda it: islice(it, 2),
+    "break": lambda it: it,
+    "iterable": Slices,
+    "loader": lambda it: torch.utils.data.DataLoader(Slices(it)),
+    "sampler": lambda it: torch.utils.data.DataLoader(range(6), sampler=Slices(it)),
+}
+
+
+@pytest.mark.parametrize("how", SLICES)
+def test_a_restart_trains_all_of_an_iterator_that_its_loops_share(job, how):
+    def run(order, parts):
+        model, items = torch.nn.ParameterList([torch.zeros(6)]), iter(order)
+        with pytest.raises(CrashError), paceline.connect(job, "w") as worker:
+            optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
+            for _ in optimizer.epochs("run", 1):
+                for part in range(parts):
+                    for count, item in enumerate(optimizer.steps(SLICES[how](items)), 1):
+                        (-model[0][item]).backward()
+                        optimizer.step()
+                        if (how, count) == ("break", 2):
+                            break
+                    with optimizer.editing(f"clamp {part}"):
+                        model[0].data.clamp_(max=9)
+                raise CrashError
+
+    run(range(6), 2)
+    run(reversed(range(6)), 3)  # As after another shuffle.
+    assert paceline.observe(job).read({"0": None})["0"].min() == 1

@@ -16,7 +16,7 @@ class Loop(Iterator[Any]):
         self._rig, self.source, self.schedule = rig, source, schedule
         self._refuse_collectives = watch_collectives(source.name, lambda: source.has_repeated)
         self._step: OpenStep | None = None
-        self._has_run_out = rig.course.is_loop_done(source.timeout)
+        self._has_run_out = source.begins_afresh and rig.course.is_loop_done(source.timeout)
         self.is_finished = self.is_closed = False
         self.has_lost_a_step = False  # It was left amid a group, right after a step().
         self.handed_out = 0  # Less those that Lightning's epoch was lengthened by.

@@ -3,12 +3,12 @@
 import copy
 import sys
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import islice
 from typing import Any
 
-from torch.utils.data import BatchSampler, DataLoader, IterableDataset
+from torch.utils.data import BatchSampler, DataLoader, IterableDataset, Sampler
 
 from paceline._loader_feed import sampler_role
 
@@ -31,6 +31,21 @@ def length_of(batches: Any) -> int | None:
         return len(batches)
     except TypeError:  # Also of a DataLoader over a stream.
         return None
+
+
+def begins_afresh(batches: Any) -> bool:
+    """Whether each loop is known to get all of them, and so leaves none to a later loop."""
+    if _is_bar(batches):
+        return begins_afresh(batches.iterable)
+    iterate = getattr(type(batches), "__iter__", None)
+    if iterate is DataLoader.__iter__:
+        order = batches.sampler if batches.batch_sampler is None else batches.batch_sampler
+        return not isinstance(batches.dataset, IterableDataset) and begins_afresh(order)
+    if iterate is BatchSampler.__iter__:
+        return begins_afresh(batches.sampler)
+    if isinstance(batches, Sampler):
+        return getattr(iterate, "__module__", "").startswith("torch.")
+    return iterate is None or isinstance(batches, Sequence) or hasattr(batches, "__array__")
 
 
 class Sized(Iterator[tuple[Any, int]]):
