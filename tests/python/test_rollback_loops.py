@@ -83,8 +83,8 @@ def test_a_loop_follows_two_rollbacks_between_its_steps(rig):
 @pytest.mark.parametrize("is_left", [False, True])
 def test_close_tells_once_of_an_undone_loop_that_was_over(rig, then, is_left):
     rig.save()
-    for step, _ in rig.worker.steps(range(3)):
-        step.push().wait()
+    for step, batch in rig.worker.steps(range(3)):
+        step.push({"seen": ([batch], [1])}).wait()
         if is_left:
             break
     rig.roll_back()

@@ -52,6 +52,7 @@ def written_in(model: nn.Module, weights: Mapping[str, Tensor]) -> dict[str, Wri
 
 def _inputs(before: int) -> int:
     machine = f"{torch.__version__} {torch.backends.cpu.get_cpu_capability()}"
+    machine += f" {torch.get_num_threads()}"  # Sums round by how they are split.
     return zlib.crc32(f"{before} {checksum_of_tensors(torch.get_rng_state())} {machine}".encode())
 
 

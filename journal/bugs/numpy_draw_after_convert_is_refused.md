@@ -1,0 +1,6 @@
+# An unseeded draw from NumPy after `convert` is refused
+
+**Open.** Found by an independent test of this release's fixes. If PyTorch is seeded, such a draw looks like [a copy of other weights](k2_warm_start_through_data_is_discarded.md).
+To allow it would lose that copy in silence, which is worse than a refusal that says to initialise before `convert`.
+
+**Test.** The script of this name.
