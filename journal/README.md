@@ -109,6 +109,10 @@ The first three tell of the adapter up to 0.7.0, which guessed.
 ## The fixes of 0.9.0
 
 - [The tests that changed in 0.9.0](changed-tests-0.9.0.md)
+- [One weight for each example](one-weight-for-each-example.md)
+- [Epochs and identities](epochs-and-identities.md)
+- [One rule for slow machines](slow-machines.md)
+- [Owning etcd's connections](etcd-relay.md)
 - [A failed read is no verdict](failed-reads.md)
 - [What a job has gone on without](giving-up.md)
 - [Rounds that hold several waves](long-rounds.md)

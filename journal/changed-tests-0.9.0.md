@@ -11,6 +11,11 @@ unless a run is named.
 | `Previewing.CountsAsOlderByTheStepsThatMissedItsWave` and `DoesNotStandForThePartOfAWaveThatHasCommitted` | Batches were made even, after failures under 8 of 12 seeds | With uneven batches the first passed at the default seed. The second failed, since [the weighing](one-weight-for-each-example.md) was wrong. That case is back as `NorWithUnevenBatches`, and passes |
 | `ExpiringCapacity.*` | Each step first waits until the one before is applied | **Still weaker.** It avoids refusals near the limit that rest on an estimate. One run without the wait passed, but a busy machine would decide |
 | The random programs, and `test_state_own_loops.py` | The fix that passed over finished loops of own batches lost data, and was undone with its tests | **As loose as in 0.8.0.** Own batches with edits in lockstep meet no rollback, and no kill between loops. `k15_kill_in_validation_trains_the_epoch_twice` is open again |
+| `LastRank` | Its newcomer waits for the last worker's death | The timing that it left out fails, and is now the open script `new_script_is_weighed_in_a_killed_fleet` |
+| The audit's `rows_expire_on_time` | It allows the ageing by steps behind a front that stands still | **Weaker in async,** since it does not require that ageing. The simulator's model does |
+| Two `Weighing` tests | They use real departures | They no longer cover the fleet that steps named in old logs |
+| `test_a_layer_that_a_batch_does_not_use`, `test_a_pause_amid_a_step`, and two scripts of daily edits | They avoid or accept a new refusal | They pinned habits that are now refused |
+| The refusal of a scoring loop with no `scheduler=[]` | It is gone, and `test_loop_scoring.py` checks that no schedule moves | The random programs no longer score with `scheduler=[]` |
 
 ## The audit's rule for expiry was wrong
 

@@ -12,7 +12,6 @@ Cause: python/paceline/torch/loop/distributed.py:watch_collectives only compares
   of collectives at the batch's end.
 """
 
-# Open: hang.
 import os
 import time
 
