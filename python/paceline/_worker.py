@@ -24,6 +24,7 @@ from paceline._files.delta import DeltaSource
 from paceline._files.feed import FileFeed
 from paceline._files.folder import Folder
 from paceline._files.options import FilePass, TablePass
+from paceline._late_refusal import LateRefusal
 from paceline._left_accounts import LeftAccounts
 from paceline._loader_feed import LoaderFeed, sampler_role
 from paceline._loading import Loads
@@ -57,7 +58,8 @@ class Worker:
         self._accounts = LeftAccounts(self._bookmark)
         # Set inside the adapter's epochs(), which knows a restart from a new run.
         self._skips_finished_passes = False
-        self._refusal: str | None = None  # Of a `break`, at which nothing can be raised.
+        self._refusal = LateRefusal()  # Of a `break`, at which nothing can be raised.
+        self._refusal_to_end = LateRefusal()  # Any Optimizer's next loop takes it back.
         # A weak reference to what tells the adapter that the script is past its last loop.
         self._before_barrier: Callable[[], Callable[[bool], bool] | None] = lambda: None
         self._loads = Loads(self._handle)
@@ -416,9 +418,7 @@ class Worker:
         self._bookmark.ends.require_none_undone(self._bookmark.position().rollback)
 
     def _raise_refusal(self) -> None:
-        refusal, self._refusal = self._refusal, None
-        if refusal is not None:
-            raise InvalidArgument(refusal)
+        self._refusal.deliver()
 
     def __enter__(self) -> "Worker":
         self._is_in_block = True

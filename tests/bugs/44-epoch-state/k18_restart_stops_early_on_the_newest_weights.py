@@ -11,7 +11,6 @@ Cause: python/paceline/torch/state/course.py:Course.end_loop shows the newest we
   skipped pass (Progress.is_replay). Only a plateau is refused then.
 """
 
-# Open: wrong answer.
 import os
 import signal
 

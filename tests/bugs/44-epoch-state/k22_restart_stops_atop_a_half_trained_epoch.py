@@ -10,7 +10,6 @@ Cause: python/paceline/torch/state/course.py:Course._leave_epochs only keeps
   Epochs.objection_to_stop() for a later save, step or close().
 """
 
-# Open: wrong answer.
 import subprocess
 import sys
 

@@ -11,7 +11,6 @@ Cause: python/paceline/torch/state/script_state.py:ScriptState._set puts the dec
   the place of a value that was None or absent.
 """
 
-# Open: crash.
 import os
 import signal
 

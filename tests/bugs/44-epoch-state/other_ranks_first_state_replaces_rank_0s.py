@@ -13,7 +13,6 @@ Cause: python/paceline/torch/state/epochs.py:Epochs.finish saves the entries of 
   they were never compared.
 """
 
-# Open: wrong answer.
 import torch
 
 import paceline

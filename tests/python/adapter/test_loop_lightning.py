@@ -245,3 +245,68 @@ def test_max_steps_over_a_pass_is_refused_before_any_step(worker, kind):
     with pytest.raises(paceline.InvalidArgument, match="Give max_epochs"):
         module.fit(max_steps=9)
     assert module.global_step == 0
+
+
+def at_step(step, action):
+    return light.callbacks.LambdaCallback(
+        on_train_batch_end=lambda trainer, *_: trainer.global_step == step and action(trainer)
+    )
+
+
+@pytest.mark.parametrize("kind", [Judged, JudgedInAPass])
+@pytest.mark.parametrize("fails_in", [3, None])
+def test_only_a_checkpoint_whose_steps_the_job_has_is_resumed(job, tmp_path, kind, fails_in):
+    resume(job, kind, tmp_path, 1)
+    paceline.checkpoint(tmp_path / "job", job)
+    fitting = (tmp_path / "saved.ckpt").read_bytes()
+    resume(job, kind, tmp_path, fails_in)
+    paceline.restore(tmp_path / "job", job, replace=True)
+    with pytest.raises(paceline.RolledBack, match="no newer than the job's"):
+        resume(job, kind, tmp_path)
+    (tmp_path / "saved.ckpt").write_bytes(fitting)
+    resume(job, kind, tmp_path)
+    assert_job_has(job, Judged(None).fit(max_epochs=4).model)
+
+
+def test_checkpoints_of_the_job_and_the_trainer_from_one_step_fit(job, tmp_path):
+    def save(trainer):
+        paceline.checkpoint(tmp_path / "job", job)
+        trainer.save_checkpoint(tmp_path / "saved.ckpt")
+
+    resume(job, Module, tmp_path, callbacks=at_step(3, save), enable_checkpointing=False)
+    paceline.restore(tmp_path / "job", job, replace=True)
+    assert resume(job, Module, tmp_path).global_step == 24
+
+
+def test_a_checkpoint_counts_a_repeated_batch_once(job, worker, tmp_path):
+    module = Module(worker)
+    module.at_batch = lambda index: index == 1 and command(job, "evict", "w")
+    module.fit(callbacks=at_step(5, lambda it: it.save_checkpoint(tmp_path / "saved")))
+    progress = torch.load(tmp_path / "saved")["loops"]["fit_loop"]["epoch_loop.batch_progress"]
+    assert progress["current"]["ready"] == progress["total"]["ready"] == 5
+
+
+def test_a_checkpoint_whose_last_step_was_dropped_for_good_is_refused(job, tmp_path):
+    class Evicted(Module):
+        def on_after_backward(self):
+            if self.global_step == 2:
+                command(job, "evict", "w")
+
+    def save_and_fail(trainer):
+        trainer.save_checkpoint(tmp_path / "saved.ckpt")
+        raise KeyError
+
+    saver = at_step(3, save_and_fail)
+    with pytest.raises(KeyError):
+        resume(job, Evicted, tmp_path, callbacks=saver, enable_checkpointing=False)
+    with pytest.raises(paceline.RolledBack, match="its last batches"):
+        resume(job, Module, tmp_path)
+
+
+def test_a_fit_that_an_error_has_ended_can_be_saved_and_resumed(job, tmp_path):
+    with contextlib.suppress(ZeroDivisionError), paceline.connect(job, "w") as worker:
+        module = Module(worker, start="judged")
+        module.fit(callbacks=at_step(3, lambda _: 1 / 0))
+    paceline.export(tmp_path / "model", job)
+    module.trainer.save_checkpoint(tmp_path / "saved.ckpt")
+    assert resume(job, Module, tmp_path).global_step == 24

@@ -1,12 +1,16 @@
 """What a loop must know of Lightning's trainer, and what that must know of a loop's end."""
 
+import copy
 import math
+from functools import partial
 from typing import Any
 
 from paceline._errors import InvalidArgument
 from paceline.torch.loop.distributed import require_sharded
+from paceline.torch.loop.lightning_checkpoints import Checkpoints
 from paceline.torch.loop.lightning_plateaus import Plateaus
 from paceline.torch.loop.loops import Loops
+from paceline.torch.loop.rig import Rig
 from paceline.torch.loop.source import Plan, pass_in
 
 
@@ -23,10 +27,11 @@ class StrategySlot:
 
 
 class Trainer:
-    def __init__(self, strategy: Any, loops: Loops) -> None:
+    def __init__(self, strategy: Any, loops: Loops, rig: Rig) -> None:
         self._strategy, self._loops = strategy, loops
         strategy.training_step = self._training_step
         self._plateaus = Plateaus(strategy)
+        self._checkpoints = Checkpoints(strategy, rig)
         self._added, self._longer = 0, None  # Batches that come again, and the epoch's length then.
 
     def fit(self, plan: Plan) -> Plan:
@@ -48,6 +53,9 @@ class Trainer:
         _clear_in_time(trainer.fit_loop.epoch_loop)
         self._plateaus.restore_metrics(trainer)
         self._restore_length(trainer)
+        self._checkpoints.begin_loop()
+        progress = trainer.fit_loop.epoch_loop.batch_progress
+        progress.state_dict = partial(self._saved_progress, progress)
         limit = trainer.num_training_batches
         limit = None if math.isinf(limit) else limit
         return plan._replace(limit=limit, counts_by_loop=True, recount=self._recount)
@@ -63,15 +71,28 @@ class Trainer:
     def _recount(self, has_pushed: bool) -> None:
         """Lightning leaves the loop by its own count, so batches that come again are added."""
         trainer, loop = self._training(), self._loops.latest
-        if trainer is None or loop is None or loop.source.name is not None:
+        if trainer is None or loop is None:
             return
         epoch, fetcher = trainer.fit_loop.epoch_loop, trainer.fit_loop._data_fetcher
+        if loop.source.name is not None:
+            if has_pushed and epoch._num_ready_batches_reached():  # The pass will have no end.
+                self._checkpoints.count(loop.handed_out)
+                self._checkpoints.note_in_job()
+            return
         if len(fetcher.combined_loader.flattened) > 1:  # The others would not go back.
+            if has_pushed:
+                self._checkpoints.count(loop.source.batches_used())
             return
         is_last_step = trainer.global_step + 1 == trainer.max_steps
-        if has_pushed and (is_last_step or fetcher.done or epoch._num_ready_batches_reached()):
+        is_end = has_pushed and (is_last_step or fetcher.done or epoch._num_ready_batches_reached())
+        if is_end:
             loop.source.await_steps()
-        if (again := loop.handed_out - loop.source.batches_used()) > 0:
+        again, owed = loop.handed_out - loop.source.batches_used(), self._checkpoints.owed
+        if has_pushed or again > 0:
+            self._checkpoints.count(loop.source.batches_used())
+        if (is_end or owed) and not self._checkpoints.owed:
+            self._checkpoints.note_in_job()
+        if again > 0:
             loop.handed_out -= again
             _lengthen_epoch(trainer, again)
             self._added, self._longer = self._added + again, trainer.num_training_batches
@@ -82,6 +103,12 @@ class Trainer:
             # No index has come twice, and validation and checkpoints see the usual end.
             epoch.batch_progress.increment_by(-self._added, epoch.batch_progress.is_last_batch)
             self._restore_length(trainer)
+
+    def _saved_progress(self, progress: Any) -> Any:
+        """A resumed epoch has its usual length, so a checkpoint counts each batch once."""
+        once = type(progress)(copy.copy(progress.total), copy.copy(progress.current))
+        once.increment_by(self._checkpoints.owed - self._added, progress.is_last_batch)
+        return once.state_dict()
 
     def _restore_length(self, trainer: Any) -> None:
         if trainer.num_training_batches == self._longer:  # Or Lightning has set it anew.

@@ -12,9 +12,10 @@ import paceline
 from paceline._conditions import found_trained
 from paceline._errors import InvalidArgument
 from paceline.torch.loop.groups import Groups
+from paceline.torch.state.resume import Resume
 
-# It is kept in a group, so that it survives loading into an optimizer that is not wrapped yet.
-_CLOCK = "paceline_clock"
+# They are kept in a group, so that they survive loading into an optimizer that is not wrapped yet.
+_CLOCK, _PASSES = "paceline_clock", "paceline_passes_v1"
 
 # For each model: the worker, and the tables, that an earlier optimizer has looped with.
 _looped: weakref.WeakKeyDictionary[nn.Module, tuple[str, set[str]]] = weakref.WeakKeyDictionary()
@@ -75,12 +76,16 @@ class RemoteState:
             self._require_state_of(each.param_groups[0].pop(_CLOCK, 0))
 
     def guard(
-        self, optimizers: Sequence[torch.optim.Optimizer], next_clock: Callable[[], int]
+        self,
+        optimizers: Sequence[torch.optim.Optimizer],
+        next_clock: Callable[[], int],
+        resume: Resume,
     ) -> None:
         """`next_clock` is 0 until this worker has pushed."""
         self._guarded, self._next_clock = optimizers, next_clock
         for each in optimizers:
-            self._guard(each)
+            resume.load_passes(each.param_groups[0].pop(_PASSES, None))
+            self._guard(each, resume)
 
     def note_loop(self) -> None:
         _looped[self._model] = self._worker.name, self._groups.trained()
@@ -91,12 +96,14 @@ class RemoteState:
                 self._refuse_use()
                 each.state = self._empty
 
-    def _guard(self, optimizer: torch.optim.Optimizer) -> None:
-        """Marks each state_dict() with its clock, by which one that is loaded is judged."""
+    def _guard(self, optimizer: torch.optim.Optimizer, resume: Resume) -> None:
+        """Marks each state_dict() with its clock and passes, by which a loaded one is judged."""
         kept: list[dict[str, Any]] = []
 
         def after_save(_: object, state: Mapping[str, Any]) -> None:
             state["param_groups"][0][_CLOCK] = self._next_clock()
+            if passes := resume.saved_passes():
+                state["param_groups"][0][_PASSES] = passes
 
         def before_load(_: object, state: Mapping[str, Any]) -> None:
             require_unstepped(state["state"])
@@ -106,11 +113,13 @@ class RemoteState:
         def after_load(_: object) -> None:
             """Loading makes new groups, but the wrapper and the wrapped must share theirs."""
             clock = optimizer.param_groups[0].pop(_CLOCK, None)
+            passes = optimizer.param_groups[0].pop(_PASSES, None)
             for group, loaded in zip(kept, optimizer.param_groups, strict=True):
                 if clock is not None:
                     self._groups.upgrade_loaded(group, loaded, clock)
                 group.update(loaded)
             optimizer.param_groups, optimizer.state = list(kept), self._empty
+            resume.load_passes(passes)
 
         optimizer.state = self._empty
         optimizer.register_state_dict_post_hook(after_save)

@@ -24,8 +24,10 @@ from paceline.torch.state.place import Place, Stage
 from paceline.torch.state.progress import Data, Progress
 from paceline.torch.state.rank import Seat, owner_of, rank_of
 from paceline.torch.state.records import LAST_EDIT, START, Entries, Records
+from paceline.torch.state.resume import Resume
 from paceline.torch.state.rollbacks import Rollbacks
 from paceline.torch.state.script_state import Rates, ScriptState
+from paceline.torch.state.skipped_passes import SkippedPasses
 from paceline.torch.state.start import Start
 from paceline.torch.state.weighing import Weighing
 
@@ -97,6 +99,7 @@ class Course:
         self._progress = Progress(records, mirror, meeting, self._rollbacks)
         collectives.watch(worker, self._progress.release_others)
         worker._before_barrier = weakref.WeakMethod(self._progress.release_others)
+        self.resume, self._skipped = Resume(records, self._start.own), SkippedPasses(records)
         owner = owner_of(records, rank)
         self._editor = Editor(
             records, mirror, meeting, self._rollbacks, self._progress, self._start, owner
@@ -141,6 +144,9 @@ class Course:
         if self._mirror.is_editing:
             raise InvalidArgument("a loop cannot begin within editing(): end that block first")
         data = Data(pass_name, over_files)
+        self._skipped.begin_loop()
+        if pass_name is not None:
+            self.resume.begin_pass(pass_name)
         if not (is_new := not self._progress.is_taken_up(data)):
             self._progress.take_up(data)
         self._mirror.begin_loop()
@@ -247,6 +253,10 @@ class Course:
             self._require_state_unchanged()
             self._progress.end_loop()
             self._editor.end_loop()
+            if (gap := self._progress.gap()).is_unique and self._epochs is None:
+                name = gap.name.removeprefix("pass ")
+                self.resume.end_pass(name)
+                self._skipped.end_pass(name, gap)
             self.keep_up()
         self._meeting.announce(self._meeting.resting)
 
@@ -292,6 +302,7 @@ class Course:
                     return
                 if objection := self._epochs.objection_to_stop():
                     raise InvalidArgument(objection)
+            self._skipped.require_none_before_stop()
             self._worker.stop_job(timeout)
 
     def editing(self, name: str | None, repeatable: bool = False) -> AbstractContextManager[bool]:
@@ -347,13 +358,14 @@ class Course:
         self._rollbacks.follow()
         if self._progress.has_own_batches:
             self._meeting.await_others(Stage.READY)
+        self._skipped.begin_loop()
         epochs.begin(count)
         epochs.attendance.enter(self._workers, epochs.epoch)
         is_over = epochs.epoch >= count or epochs.is_ended
         self._editor.sequels.begin(f"epochs {epochs.name}", lambda: is_over)
         self._endings.pop(epochs.name, None)
         if self._meeting.place.origin == f"end of epochs {epochs.name}":  # It is a second try.
-            self._worker._refusal = None
+            self._worker._refusal.drop()
         if not is_over:
             self._progress.gap().close(self._records)
         self._progress.is_replay = epochs.is_of_earlier_release
@@ -414,4 +426,4 @@ class Course:
             if has_looped:
                 self._endings[epochs.name] = epochs.ending()
             elif not self._worker.stopped:
-                self._worker._refusal = epochs.objection_to_stop()
+                self._worker._refusal.keep(epochs.objection_to_stop(), self._worker._is_in_block)

@@ -14,7 +14,7 @@ from paceline.torch.state.attendance import Attendance, Needs
 from paceline.torch.state.own_loops import OwnLoops
 from paceline.torch.state.proposal import Proposal
 from paceline.torch.state.records import Entries, Records
-from paceline.torch.state.script_state import RATES, ScriptState
+from paceline.torch.state.script_state import IS_OBJECT, RATES, STATE, ScriptState
 
 _JUDGED = "judged"  # An entry that a worker adds if it may have validated for all.
 _FIRST_RATES = "first rates"  # An entry with what a worker has set before a loop.
@@ -68,13 +68,41 @@ class Epochs:
             self.epoch, self._state.agreed = old, self._state.agreed | self._state.changes()
         else:
             self.begin_next()
-        self._state.begin_comparing()
         self._due = dict(self._edits_in_job())
         self._was_under_way = self.epoch < count and _JUDGED in self._for_loop().entries()
+        if self.epoch < count and not self._rank:
+            self._share_first_values()
+        self._state.begin_comparing()
         if self.epoch:
             _log.warning(
                 "the job has finished %d of the %d epochs of '%s'", self.epoch, count, self.name
             )
+
+    def _share_first_values(self) -> None:
+        """Another rank may have placeholders for them, and a restart has scored later weights."""
+        records, state, name = self._records, self._state, self._first_record()
+        first = {
+            key: it
+            for key, it in state.agreed.items()
+            if key.startswith((STATE, IS_OBJECT)) and key not in state.from_job
+        }
+        if not first:
+            return
+        if self._due or (self._was_under_way and records.has_step()):
+            first |= self._first_values()
+            state.agree_on(first)
+
+        def plan() -> list[Atom]:
+            return [] if self._first_values() == first else records.atoms(name, self.epoch, first)
+
+        records.change([name], plan)
+
+    def _first_values(self) -> Entries:
+        """What rank 0 has brought to this epoch from above epochs()."""
+        if self._records.get(self._first_record()) != self.epoch:
+            return {}
+        with self._records.snapshot() as snapshot:
+            return self._records.entries(self._first_record(), snapshot)
 
     def come_to(self, number: int) -> Callable[[], Needs]:
         """A meeting also waits for a dead rank that has own batches, or may decide for all."""
@@ -195,9 +223,10 @@ class Epochs:
 
     def ending(self) -> Callable[[], object]:
         """Gives what ends them for good, in this epoch and with the state as it is now."""
-        records, name, entries = self._records, self._end_record(), self._entries()
+        records, name, changes = self._records, self._end_record(), self._state.changes()
 
         def plan() -> list[Atom]:
+            entries = self._unchanged() | changes
             return records.atoms(name, self.epoch, entries) if records.get(name) is None else []
 
         return lambda: records.change([name], plan)
@@ -269,7 +298,14 @@ class Epochs:
         proposal.add(self._state.changes() | more, self._rank == 0, is_open)
 
     def _entries(self) -> Entries:
-        return self._state.agreed | self._state.changes()
+        return self._unchanged() | self._state.changes()
+
+    def _unchanged(self) -> Entries:
+        first, state = self._first_values(), self._state
+        return state.agreed | {key: it for key, it in first.items() if key not in state.from_job}
+
+    def _first_record(self) -> str:
+        return f"first state of {self._record}"
 
     def _for_loop(self) -> Proposal:
         record = f"changes before loop {self._loops} of {self._record}"

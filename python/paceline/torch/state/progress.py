@@ -249,7 +249,7 @@ class Progress:
         if data is not None and data.name is not None and not records.worker.stopped:
             name = f"pass {data.name}"
             end = {"epoch": self.epoch, "came_late": records.worker.came_late}
-            found = records.put_once(name, end)
+            found = records.put_once(name, end | {"stepped_at": records.stepped_at()})
             self._rollbacks.note_record(f"the end of pass '{data.name}'", name)
             self._finished_pass = None if data.is_over_files else data.name
             self.is_replay &= found["came_late"]

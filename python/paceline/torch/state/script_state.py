@@ -10,8 +10,10 @@ from torch import nn
 from paceline._errors import InvalidArgument
 from paceline.torch.model.encoding import decode, encode, require_readable
 from paceline.torch.state.records import Entries
+from paceline.torch.state.stand_in import StandIn
 
 STATE, RATES, _TRAINED = "state/", "rates/", "requires_grad/"
+IS_OBJECT = "is_object/"  # Whether that value of the state is saved as its state_dict().
 _OF_THE_OPTIMIZER = {RATES + "rates", RATES + "clip_norm"}  # Every script has these.
 
 
@@ -37,6 +39,7 @@ class ScriptState:
         self.values, self.rates, self._model = state, rates, model
         self._flags = {name: it.requires_grad for name, it in model.named_parameters()}
         self.agreed: Entries = {}  # What all workers had when they last met.
+        self.from_job: set[str] = set()  # The rest of those are this script's first values.
         self.begin_comparing()
         self.agreed = self.changes()
         self._given = list(state.values())
@@ -66,6 +69,7 @@ class ScriptState:
     def agree_on(self, entries: Mapping[str, bytes]) -> None:
         """Drops this worker's changes. What the job lacks is as it was before them."""
         self.agreed = self.agreed | dict(entries)
+        self.from_job |= entries.keys()
         self.load(self.agreed)
         self.agreed, self._has_agreed = self._entries(), True
 
@@ -75,7 +79,8 @@ class ScriptState:
         self._was_overruled |= bool(news)
         for key, data in news.items():
             if key.startswith(STATE):
-                self._set(key.removeprefix(STATE), data)
+                name = key.removeprefix(STATE)
+                self._set(name, data, (own | news).get(IS_OBJECT + name) == b"1")
         for name, weight in self._model.named_parameters():
             if (flag := news.get(_TRAINED + name)) is not None:
                 weight.requires_grad_(flag == b"1")
@@ -109,17 +114,21 @@ class ScriptState:
                 raise InvalidArgument(f"the state of epochs() has strings as keys, not {key!r}")
             if not self.is_kept_anyway(value):
                 entries[STATE + key] = _encoded(value)
+                is_object = isinstance(value, StandIn) or hasattr(value, "load_state_dict")
+                entries[IS_OBJECT + key] = b"%d" % is_object
         for name, weight in self._model.named_parameters():
             # Only what an epoch has changed, so the script's top decides the rest.
             if weight.requires_grad != self._flags.get(name) or _TRAINED + name in self.agreed:
                 entries[_TRAINED + name] = b"%d" % weight.requires_grad
         return entries
 
-    def _set(self, key: str, data: bytes) -> None:
+    def _set(self, key: str, data: bytes, is_object: bool) -> None:
         own: Any = self.values.get(key)
         new = decode(data, own.device if isinstance(own, torch.Tensor) else "cpu")
-        if hasattr(own, "load_state_dict"):
+        if hasattr(own, "load_state_dict") and (is_object or isinstance(new, Mapping)):
             own.load_state_dict(new)
+        elif is_object and isinstance(new, Mapping):
+            self.values[key] = StandIn(key, new)
         elif not (self._is_given_once(own) and _fill(own, new)):
             self.values[key] = new
 
