@@ -424,9 +424,11 @@ class Worker:
         self._is_in_block = True
         return self
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, kind: type[BaseException] | None, error: Any = None, *_: object) -> None:
         if kind is not None:
             _leave(self._handle, 1 if issubclass(kind, KeyboardInterrupt) else None)
+            if _unsaved.is_good_exit(error) and not self._handle.inherited:
+                _unsaved.settle_kept(self)
         elif not self._handle.inherited:
             self.close()
 

@@ -1,6 +1,8 @@
 """An edit has a place in its script, through restarts, late workers, stops and rollbacks."""
 
 import os
+import signal
+import sys
 import threading
 from contextlib import closing, suppress
 
@@ -203,6 +205,25 @@ def test_a_restart_between_passes_does_not_repeat_the_edit_at_the_top(job, last)
 
     script("monday", last)
     assert script("monday") == script("tuesday") == [112]
+
+
+@pytest.mark.parametrize("how", ["failure", "signal"])
+def test_an_exit_for_a_failure_or_a_signal_does_not_end_the_day(job, how):
+    before = signal.signal(signal.SIGUSR1, lambda *_: sys.exit(0))
+    try:
+        with suppress(SystemExit), launch(job, name="w") as made:
+            reset(*made)
+            train(*made, items("first"))
+            if how == "signal":
+                signal.raise_signal(signal.SIGUSR1)
+            sys.exit(1)
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    with launch(job, name="w") as made:
+        reset(*made)
+        for name in "first", "second":
+            train(*made, items(name))
+    assert in_job(job, "steps") == [112]
 
 
 def test_a_close_on_the_way_of_an_error_does_not_end_the_day(job):

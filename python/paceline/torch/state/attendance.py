@@ -20,6 +20,8 @@ class Attendance:
         self._records, self._epochs, self._rank = records, epochs, rank
         self._is_behind, self._have_gathered = is_behind, False
         self._fleet = f"workers with own batches in epochs {epochs}"
+        self._named = f"named workers in epochs {epochs}"  # One has trained batches of its own.
+        self._owes_named = False
 
     def enter(self, workers: int, finished: int) -> None:
         if self._rank is None:
@@ -38,10 +40,10 @@ class Attendance:
 
     def _enter_by_name(self, finished: int) -> None:
         """A name stands for its worker's part of the data, so another one is no restart."""
-        records, anybody = self._records, f"named workers in epochs {self._epochs}"
+        records, self._owes_named = self._records, True
         if records.get(own := f"worker {records.worker.name} in epochs {self._epochs}"):
             return
-        if finished and records.get(self._fleet) and records.get(anybody):
+        if finished and records.get(self._named):
             raise InvalidArgument(
                 f"the job has finished {finished} epochs of '{self._epochs}' without the batches "
                 f"of worker '{records.worker.name}', which it did not know of. If this is a "
@@ -49,7 +51,12 @@ class Attendance:
                 "every Optimizer their number as workers=, and these epochs a new name"
             )
         records.put(own, True)
-        records.put(anybody, True)
+
+    def note_own_gradient(self) -> None:
+        """A loop that only scores needs no worker's part of the data."""
+        if self._owes_named:
+            self._records.put(self._named, True)
+            self._owes_named = False
 
     def gather(
         self, workers: int, loop_end: int | None, meet: Callable[[Callable[[], Needs]], None]

@@ -108,6 +108,8 @@ class Progress:
             self._require_same_loop(epochs)
             epochs.note_trained(self._meeting.place.loops + self._scoring)
             self._count_loops(self._scoring, Data(None))
+        if self._meeting.epochs is not None and self._data == Data(None):
+            self._meeting.epochs.attendance.note_own_gradient()
         self.has_gradient = True
 
     def _require_same_loop(self, epochs: Epochs) -> None:

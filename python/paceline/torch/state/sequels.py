@@ -31,6 +31,7 @@ class Sequels:
         self._finished: set[str] = set()  # Their note stays, for a restart before the next loop.
         self._is_in_loop = False  # The latest has not run out.
         self.is_cut_short = False  # It has left epochs() amid a loop that a restart goes on in.
+        self._handled = sys.exc_info()[1]  # The whole launch may run in an `except` clause.
         _unsaved.watch(self)
 
     def note_edit(self, record: str, objection: str | None, is_daily: bool = False) -> None:
@@ -78,8 +79,15 @@ class Sequels:
                 if edit.objection and edit.record in self._daily:
                     self._edits = {}
                     raise self._refusal(edit)
-            if not (self.is_cut_short or sys.exc_info()[1]):  # As in a `finally`.
+            if not (self.is_cut_short or self._is_failing()):
                 self._end_launch()
+
+    def _is_failing(self) -> bool:
+        """Whether an error is on its way, as in a `finally`."""
+        error = sys.exc_info()[1]
+        if error is None or error is self._handled:
+            return False
+        return self._is_in_loop or not _unsaved.is_good_exit(error)
 
     def _end_launch(self) -> None:
         self._leave()
