@@ -4,7 +4,7 @@ Found by an independent test of the PyTorch adapter. With `accumulate=4`, cleari
 
 **Cause:** each batch's gradient left `.grad` as the batch ended, so a script that cleared it found nothing to clear, and left no trace.
 
-**Fix:** until the script's `step()`, a mark stands in `.grad` for the batches that wait. If a mark is cleared, they are dropped, as in PyTorch. A dense mark is all -0.0, which `zero_()` changes and a mask does not.
+**Fix:** until the script's `step()`, a mark stands in `.grad` for the batches that wait. If a mark is cleared, they are dropped, as in PyTorch. A dense mark [hears the calls that clear it](adding_a_zero_gradient_drops_the_groups_batches.md).
 A change to only some gradients that comes with `step()` is refused, as it was for the last batch's dense ones.
 
 **What was considered:** leaving the group's gradient in `.grad`. A mask at `step()` would then work, but a short last group, or one that a dropped step has shifted, is pushed without it.

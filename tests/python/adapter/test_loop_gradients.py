@@ -1,5 +1,7 @@
 """What a script does to .grad, by hand or in a hook, has PyTorch's effect or is refused."""
 
+import copy
+import pickle
 from functools import partial
 
 import pytest
@@ -142,6 +144,119 @@ def test_a_step_hook_has_the_gradient_of_the_whole_step(worker, every):
     train(model, optimizer, (IDS if every == "parts" else IDS[:30]).split(12))
     assert norms == pytest.approx(expected, rel=1e-4)
     assert_job_has(worker.job, model)
+
+
+def pair(worker, script, make=lambda: nn.ParameterList([torch.ones(2), torch.ones(2)]), **options):
+    """The script trains a model of dense parameters alone, with PyTorch and in the job."""
+    ours = make()
+    theirs = copy.deepcopy(ours)
+    script(ours, pt.Optimizer(sgd(ours, weight_decay=0.1), ours, worker, **options))
+    script(theirs, sgd(theirs, weight_decay=0.1))
+    torch.testing.assert_close(ours.state_dict(), theirs.state_dict())
+
+
+def threes(optimizer, batches):
+    for at, batch in enumerate(loop(optimizer, batches, accumulate=3), 1):
+        yield batch
+        if at % 3 == 0:
+            optimizer.step()
+            optimizer.zero_grad()
+
+
+@pytest.mark.parametrize("other", [0, 1])
+def test_adding_zeros_by_hand_clears_nothing(worker, other):
+    def script(model, optimizer):
+        for used in threes(optimizer, [1, 0, 1, 1, 1, 0]):
+            loss = (model[0] * used + model[1] * other).sum() / 3
+            for it, gradient in zip(model, torch.autograd.grad(loss, list(model)), strict=True):
+                if it.grad is None:
+                    it.grad = gradient.clone()
+                else:
+                    it.grad += gradient
+
+    pair(worker, script, own_gradients=True)
+
+
+MASKS = {
+    "threshold": lambda it: it.masked_fill_(it.abs() < 1e-6, 0),
+    "threshold through data": lambda it: it.data.masked_fill_(it.abs() < 1e-6, 0),
+    "whole": lambda it: it.masked_fill_(torch.ones(2, dtype=torch.bool), 0),
+    "zero_": lambda it: it.zero_(),
+}
+
+
+@pytest.mark.parametrize("how", MASKS)
+def test_a_mask_that_leaves_only_zeros_clears_nothing(worker, how):
+    def script(model, optimizer):
+        for used in threes(optimizer, [1, 0, 1, 1, 1, 0, 1, 1e-9, 1]):
+            ((model[0] * used + model[1] if used else model[1]).sum() / 3).backward()
+            MASKS[how](model[0].grad)
+
+    pair(worker, script, own_gradients=True)
+
+
+def zeroing(zero, is_late):
+    def script(model, optimizer):
+        for at in threes(optimizer, range(3)):
+            if is_late:
+                (model[0].sum() / 3).backward()
+            if at == 1:
+                zero(model[0].grad)
+            ((model[0] + model[1]).sum() / 3).backward()
+
+    return script
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize(
+    "zero",
+    [
+        lambda it: it.detach().fill_(0),
+        lambda it: it.__imul__(0),
+        lambda it: it.__setitem__(slice(None), 0),
+        lambda it: torch._foreach_zero_([it]),
+        nn.init.zeros_,
+    ],
+)
+def test_each_call_that_clears_is_followed(worker, zero, is_late):
+    pair(worker, zeroing(zero, is_late))
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize("zero", [lambda it: it[:2].zero_(), lambda it: it.numpy().fill(0)])
+def test_other_writes_of_zeros_are_refused_as_changes(worker, zero, is_late):
+    with pytest.raises(paceline.InvalidArgument, match="has changed since backward"):
+        pair(worker, zeroing(zero, is_late))
+
+
+def test_a_gradient_amid_a_group_is_compiled_past_and_copied_as_a_plain_one(worker):
+    def script(model, optimizer):
+        compiled = torch.compile(model, backend="aot_eager")
+        for size in threes(optimizer, [1, 2, 3]):
+            (compiled(torch.ones(size, 2)).mean() / 3).backward()
+            it = model.weight.grad
+            for each in (it.clone(), copy.deepcopy(it), pickle.loads(pickle.dumps(it.detach()))):
+                assert type(each) is torch.Tensor
+                assert repr(each) == repr(it)
+
+    pair(worker, script, lambda: nn.Linear(2, 1))
+
+
+def test_a_step_hook_has_sparse_gradients_and_those_outside_the_optimizer(worker):
+    def seen(worker):
+        torch.manual_seed(0)
+        model, found = nn.Sequential(nn.Embedding(4, 2, sparse=True), nn.Linear(2, 1)), []
+        optimizer = sgd(model[0])
+        optimizer.register_step_pre_hook(
+            lambda *_: found.extend(it.grad.clone() for it in model.parameters())
+        )
+        optimizer = pt.Optimizer(optimizer, model, worker) if worker else optimizer
+        for at in threes(optimizer, range(3)):
+            (model(torch.tensor([at])).sum() / 3).backward()
+            assert model[0].weight.grad.is_sparse
+        return found[0].coalesce(), found[1:]
+
+    torch.testing.assert_close(seen(worker), seen(None))
 
 
 def clip_in_place(parameter):

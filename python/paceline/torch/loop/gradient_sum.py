@@ -12,6 +12,11 @@ from paceline.torch.tables.devices import joined_on_host
 from paceline.torch.tables.gradient import Part
 
 
+def sum_of(first: Tensor, second: Tensor) -> Tensor:
+    """It rounds as autograd does, which adds a sparse tensor to a strided one."""
+    return second + first if first.is_sparse and not second.is_sparse else first + second
+
+
 class Sum(NamedTuple):
     """Each tensor comes with a factor, which is applied as it is copied into the push.
 
@@ -24,6 +29,7 @@ class Sum(NamedTuple):
     is_counted: bool = False
     losses: Sequence[tuple[Tensor, float]] = ()
     has_overflowed: bool = False
+    untrained: Mapping[str, Tensor] = {}  # Only for step hooks to see. Factors are applied.
 
     def plus(
         self, dense: Mapping[str, Tensor], rows: Sequence[Part], examples: int | None, factor: float
@@ -42,6 +48,15 @@ class Sum(NamedTuple):
             is_counted=examples is not None,
         )
 
+    def plus_untrained(self, dense: Mapping[str, Tensor], factor: float) -> "Sum":
+        sums = dict(self.untrained)
+        for name, it in dense.items():
+            sums[name] = sum_of(sums[name], it * factor) if name in sums else it * factor
+        return self._replace(untrained=sums)
+
+    def is_zero(self, name: str) -> bool:
+        return name in self.dense and not self.dense[name][0].any()
+
     def since(self, earlier: "Sum") -> tuple[list[str], list[Part]]:
         """The dense tables and the rows that were added to that one."""
         dense = [name for name, it in self.dense.items() if it is not earlier.dense.get(name)]
@@ -55,6 +70,7 @@ class Sum(NamedTuple):
 
     def divided(self, by: float) -> tuple[dict[str, Tensor], list[Part]]:
         dense = {name: it * (factor / by) for name, (it, factor) in self.dense.items()}
+        dense = {name: it / by for name, it in self.untrained.items()} | dense
         return dense, [it._replace(values=it.values * (factor / by)) for it, factor in self.rows]
 
     def with_only(self, dense: Mapping[str, Tensor], rows: Sequence[Part], factor: float) -> "Sum":

@@ -6,6 +6,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from paceline.torch.loop.heard import Calls, Heard
 from paceline.torch.model.mirror import Mirror
 from paceline.torch.tables.gradient import Part
 from paceline.torch.tables.intercept import plain
@@ -16,7 +17,7 @@ def gradient_type(parameter: Tensor) -> torch.dtype:
 
 
 class Marks:
-    """A dense mark is all -0.0, which adds nothing, and which zero_() changes but a mask does not.
+    """A dense mark is all -0.0, which adds nothing, and which a write of zeros changes.
 
     A table's mark is a part with no rows.
     """
@@ -27,6 +28,7 @@ class Marks:
 
     def forget(self) -> None:
         self.dense: dict[str, tuple[Tensor, int]] = {}  # With their versions.
+        self._calls: dict[str, Calls] = {}  # They are still heard after backward() has added.
         self._parts: dict[str, Part] = {}
 
     def place(self, dense: Collection[str], rows: Collection[Part]) -> None:
@@ -36,19 +38,32 @@ class Marks:
                 dtype = gradient_type(parameter)
                 mark = torch.full(parameter.shape, -0.0, dtype=dtype, device=parameter.device)
                 parameter.grad, self.dense[name] = mark, (mark, mark._version)
+                self._calls[name] = Calls()
+                self.listen(name, mark)
         for table, values in {it.table: it.values for it in rows}.items():
             self._parts[table] = Part(table, np.empty(0, np.int64), values[:0])
         for each in self._mirror.rows:
             each.gradient = [self._parts[it] for it in each.dims if it in self._parts]
 
+    def listen(self, name: str, gradient: Tensor) -> None:
+        Heard.listen(gradient, self._calls[name])
+
     def is_dense_mark(self, name: str, gradient: Tensor) -> bool:
-        return name in self.dense and self.dense[name][0] is gradient and not gradient.any()
+        is_placed = name in self.dense and self.dense[name][0] is gradient
+        return is_placed and not self._calls[name].has_added and not gradient.any()
 
     def is_mark(self, part: Part) -> bool:
         return self._parts.get(part.table) is part
 
-    def is_zeroed(self, name: str, gradient: Tensor) -> bool:
-        return self.is_dense_mark(name, gradient) and not gradient.signbit().any()
+    def zeroed(self) -> set[str]:
+        return {name for name, calls in self._calls.items() if calls.has_cleared}
+
+    def is_altered(self, name: str) -> bool:
+        """By a write that neither clears nor adds, and so cannot reach the batches that wait."""
+        if name not in self.dense or self._calls[name] != Calls():
+            return False
+        mark, version = self.dense[name]
+        return mark._version != version or not mark.signbit().all()
 
     def written_to(self) -> set[str]:
         return {name for name, (mark, version) in self.dense.items() if mark._version != version}

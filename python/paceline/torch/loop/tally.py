@@ -11,6 +11,7 @@ from torch import Tensor
 from paceline._errors import InvalidArgument
 from paceline.torch.loop.gradient_sum import Sum
 from paceline.torch.loop.rig import Rig
+from paceline.torch.loop.wrapped import has_pre_hooks
 
 
 @dataclass
@@ -107,7 +108,9 @@ class Tally:
                 "`(loss / k).backward()`, write steps(..., accumulate=k)"
             )
         has_overflowed = not rig.scaler.unscale() or self.sum.has_overflowed
+        untrained = rig.gradients.untrained() if has_pre_hooks(rig.inner) else {}
         total = self.sum.plus(*rig.gradients.take(), piece.examples, self._factor())
+        total = total.plus_untrained(untrained, self._factor())
         losses = [*total.losses, *piece.losses]
         self.sum = total._replace(losses=losses, has_overflowed=has_overflowed)
         rig.scaler.forget_gradient()
@@ -131,10 +134,10 @@ class Tally:
             return
         gradients = self._rig.gradients
         dense, rows = self._before_batch.since(self._stepped or self._before_batch)
-        cleared = gradients.cleared(self._unchanged)
+        cleared = gradients.cleared()
         is_begun_again = cleared >= {*dense, *(it.table for it in rows)}
         changed = self._unchanged & gradients.touched()
-        if changed := changed - cleared if is_begun_again else changed | cleared:
+        if changed := changed - cleared if is_begun_again else changed | self._dropped():
             raise InvalidArgument(
                 f"the gradient of {min(changed)} was changed or dropped before step(), but .grad "
                 "has only the last batch of the group. Make the change on every batch, and call "
@@ -161,10 +164,15 @@ class Tally:
 
     def _follow_clearing(self) -> None:
         """As in PyTorch, to clear .grad drops all batches since the script's last step()."""
-        if self._stepped is not None and (cleared := self._rig.gradients.cleared(self._unchanged)):
+        if self._stepped is not None and (cleared := self._dropped()):
             is_same = self.sum is self._before_batch
             self._before_batch = self._before_batch.back_to(self._stepped, cleared)
             self.sum = self._before_batch if is_same else self.sum.back_to(self._stepped, cleared)
+
+    def _dropped(self) -> set[str]:
+        """To zero a sum of zeros changes nothing, as when a mask does that on every batch."""
+        gradients = self._rig.gradients
+        return gradients.cleared() - {it for it in gradients.zeroed() if self.sum.is_zero(it)}
 
     def _mark_waiting(self) -> None:
         if self._stepped is not None:
