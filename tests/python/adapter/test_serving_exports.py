@@ -78,6 +78,9 @@ USES = {
     "a function": lambda table, ids: functional.embedding(ids, table.weight.detach()),
     "bags": lambda table, ids: functional.embedding_bag(ids, table.weight, padding_idx=1),
     "an index": lambda table, ids: table.weight[ids - 1] + ids.sum().type_as(table.weight),
+    "its device": lambda table, ids: table(ids.to(next(table.parameters()).device)),
+    "a penalty on rows": lambda table, ids: ids + sum(it.abs().sum() for it in table.parameters()),
+    "a name": lambda table, ids: dict(table.named_parameters())["weight"][ids],
     "all rows": lambda table, ids: table(ids) @ table.weight.T @ (2 * table.weight),
     "normalized rows": lambda table, ids: functional.normalize(table.weight)[ids],
 }

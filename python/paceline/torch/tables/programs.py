@@ -12,6 +12,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 from torch.export import _trace
+from torch.fx.experimental.proxy_tensor import get_proxy_mode
 from torch.nn import functional
 from torch.utils._pytree import tree_map_only
 
@@ -141,20 +142,42 @@ def _changed(owner: object, attributes: dict[str, Any]) -> Iterator[None]:
             del own[name]
 
 
-def _hide_tables(module: nn.Module, stack: ExitStack) -> None:
-    parameters: dict[str, object] = dict(module._parameters)
-    tables = {
-        name: it
-        for name, it in parameters.items()
-        if isinstance(it, Table) and it.rows.is_loaded and it.rows.source is None
-    }
-    if not tables:
+def _with_tables(module: Any) -> list[tuple[str, Any]]:
+    return [(name, getattr(module, name)) for name in module._paceline_parameters]
+
+
+class _Parameters:
+    """A module's. Its forward finds the tables among them, and PyTorch's collection does not."""
+
+    def __init__(self, module: Any) -> None:
+        self._module = module
+
+    def named(self, prefix: str = "", recurse: bool = True, remove_duplicate: bool = True) -> Any:
+        module = self._module
+        if torch.compiler.is_dynamo_compiling() or get_proxy_mode() is not None:
+            return module._named_members(_with_tables, prefix, recurse, remove_duplicate)
+        return type(module).named_parameters(module, prefix, recurse, remove_duplicate)
+
+
+def _hide_tables(model: nn.Module, stack: ExitStack) -> None:
+    traced: dict[int, _Traced] = {}
+    parameters: list[object] = [*model.parameters()]
+    for it in parameters:
+        if isinstance(it, Table) and it.rows.is_loaded and it.rows.source is None:
+            # The script may have changed it since the load.
+            stack.enter_context(_changed(it.rows, {"held": it.rows.contents()}))
+            traced[id(it)] = _Traced(it)
+    if not traced:
         return
-    for table in tables.values():  # The script may have changed it since the load.
-        stack.enter_context(_changed(table.rows, {"held": table.rows.contents()}))
-    others = {name: it for name, it in parameters.items() if name not in tables}
-    traced = {name: _Traced(table) for name, table in tables.items()}
-    stack.enter_context(_changed(module, {**traced, "_parameters": others}))
+    holders = {it for it in model.modules() if traced.keys() & map(id, it.parameters())}
+    for module in model.modules():
+        own = dict(module._parameters.items())
+        stack.enter_context(_changed(module, {"_paceline_parameters": tuple(own)}))
+        if module in holders:
+            tables = {name: traced[id(it)] for name, it in own.items() if id(it) in traced}
+            others = {name: it for name, it in own.items() if name not in tables}
+            listing = {"_parameters": others, "named_parameters": _Parameters(module).named}
+            stack.enter_context(_changed(module, {**tables, **listing}))
 
 
 def register() -> None:
@@ -164,8 +187,7 @@ def register() -> None:
     @wraps(export)
     def without_tables(mod: nn.Module, *args: Any, **kwargs: Any) -> Any:
         with ExitStack() as stack:
-            for module in mod.modules():
-                _hide_tables(module, stack)
+            _hide_tables(mod, stack)
             return export(mod, *args, **kwargs)
 
     _trace._export = without_tables
