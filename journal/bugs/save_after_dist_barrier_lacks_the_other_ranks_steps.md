@@ -6,7 +6,7 @@
 
 **Fix.** After such a loop, a collective or `worker.barrier()` moves the model to the newest version at its next call, copy or `state_dict()`. After one of all ranks it stands still again. Making the loops end together would hang a rank that trains alone. Reading the model only at its first use would still miss a barrier after validation, and would need the job for a lone worker's save.
 
-A wait that Paceline cannot see, such as for a file, still needs `refresh()`. So does a parameter that is read by itself before any of those uses.
+A wait that Paceline cannot see, such as for a file, still needs `refresh()`. So does a parameter that is read by itself before any of those uses, and a closed worker's model with all its weights in the process: see [some_reads_after_a_barrier_lack_late_steps](some_reads_after_a_barrier_lack_late_steps.md).
 
 **Cost.** One more read of the model. It may also hold steps of a rank that has begun its next loop.
 

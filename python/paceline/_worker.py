@@ -47,6 +47,7 @@ class Worker:
     def __init__(self, job: str, name: str | None, host_group: str, timeout: float | None) -> None:
         self.job, self.host_group, self._is_named = job, host_group, name is not None
         self._is_in_block = False  # Of a `with`, so a script that ends well closes it.
+        self._has_left = False  # By close() or the end of its `with`.
         encoded = None if name is None else _convert.text("a worker's name", name)
         group = _convert.text("host_group", host_group)
         self._handle = _native.Handle(
@@ -412,6 +413,7 @@ class Worker:
             with contextlib.suppress(InvalidArgument, Replaced):
                 self.tables(timeout=timeout)
         _native.call("worker_close", self._handle.pointer, _convert.seconds(timeout))
+        self._has_left = True
         _loans.collect()
         _unsaved.settle(self, timeout)
         self._raise_refusal()
@@ -426,6 +428,7 @@ class Worker:
 
     def __exit__(self, kind: type[BaseException] | None, error: Any = None, *_: object) -> None:
         if kind is not None:
+            self._has_left = True
             _leave(self._handle, 1 if issubclass(kind, KeyboardInterrupt) else None)
             if _unsaved.is_good_exit(error) and not self._handle.inherited:
                 _unsaved.settle_kept(self)

@@ -36,6 +36,37 @@ def test_a_barrier_after_own_batches_brings_the_others_later_steps(job, worker):
     assert first.saved() == 5
 
 
+def test_after_a_barrier_one_table_does_not_move_the_model(job, worker):
+    paceline.set_mode("async", job)
+    (first := Counter(worker)).train(2)
+    with paceline.connect(job) as other:
+        Counter(other).train(3)
+    worker.barrier("end", 1)
+    assert first.model[0].weight.sum().item() == 2
+    assert first.saved() == 5
+
+
+def test_a_barrier_does_not_mix_loaded_weights_with_newer_ones(job, worker):
+    paceline.set_mode("async", job)
+
+    def trained(worker):
+        model = nn.Linear(1, 1)
+        optimizer = pt.Optimizer(sgd(model, lr=1), model, worker)
+        for _ in optimizer.steps(range(2)):
+            model(torch.ones(1)).sum().backward()
+            optimizer.step()
+        return model, optimizer
+
+    model, optimizer = trained(worker)
+    loaded = model.state_dict() | {"bias": torch.tensor([7.0])}
+    model.load_state_dict(loaded)
+    with paceline.connect(job) as other:
+        trained(other)
+    worker.barrier("end", 1)
+    assert model.state_dict() == loaded
+    optimizer.refresh()
+
+
 @pytest.mark.parametrize("rows", [2, 4, 8])
 def test_a_table_that_is_made_again_is_used_only_if_it_fits(job, worker, rows):
     paceline.set_mode("async", job)

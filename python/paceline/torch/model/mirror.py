@@ -144,16 +144,18 @@ class Mirror(Loader):
 
     # Outside a step.
 
-    def freshen(self) -> None:
+    def _catch_up(self) -> None:
         with self._lock:
             is_in_use = self._is_busy or self.is_editing or self.is_copying or self.has_open_step
             if self.pin is not None and not is_in_use:
                 self.late_steps.catch_up(self._move_to_newest)
-            super().freshen()
 
     def _move_to_newest(self) -> None:
+        """Unless that would mix it with the script's own weights, or its job may have ended."""
         with self._turn():
-            self._pin_newest(keep_changes=True)
+            needs_job = not self.worker._has_left or any(rows.is_remote for rows in self.rows)
+            if needs_job and not self._weights.changed(self._weights.dense.names):
+                self._pin_newest(keep_changes=False)
 
     def show_newest(self, discard: bool = False) -> None:
         with self._turn():
