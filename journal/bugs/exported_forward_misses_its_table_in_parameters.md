@@ -6,6 +6,8 @@
 
 **Fix.** While the forward is traced, `parameters()` and `named_parameters()` give the table's stand-in, in the table's place. A shared table has one stand-in.
 
+**What failed.** Replacing only `named_parameters` did not reach PyTorch 2.8 with `strict=True`. There the stand-in also lacked methods such as `abs`, which it now has.
+
 **Cost.** None is known.
 
 **Test.** `exported_forward_misses_its_table_in_parameters.py` in tests/bugs, and `test_serving_exports.py`.

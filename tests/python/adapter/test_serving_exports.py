@@ -119,6 +119,27 @@ def test_a_program_follows_any_use_of_a_table_and_holds_none(worker, tmp_path, u
     assert next(fresh.parameters()) is weight is fresh.table.weight
 
 
+class Penalized(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.layers = nn.Sequential(nn.Embedding(12, 4, device="meta"), nn.Linear(4, 1))
+        pt.convert(self, init=paceline.Normal(), expire_after=1000)
+
+    def forward(self, ids):
+        return self.layers(ids) + sum(it.square().sum() for it in self.parameters())
+
+
+@pytest.mark.parametrize("strict", [False, True])
+def test_a_program_sums_over_tables_and_dense_weights(worker, tmp_path, strict):
+    model, fresh = Penalized(), Penalized()
+    pt.Optimizer(sgd(model), model, worker)
+    paceline.export(tmp_path / "model", worker.job)
+    pt.load(fresh, tmp_path / "model")
+    program = torch.export.export(fresh, (SOME_UNSEEN,), strict=strict)
+    assert set(program.state_dict) == {"layers.1.weight", "layers.1.bias"}
+    assert_close(program.module()(SOME_UNSEEN), fresh(SOME_UNSEEN))
+
+
 @pytest.mark.parametrize("table", ["collection", "meta", "huge"])
 def test_a_loaded_model_starts_a_new_job(worker, tmp_path, table):
     model, fresh = make(table), make(table)

@@ -24,6 +24,8 @@ from paceline.torch.tables.tracing import traced_rows
 
 _OF_ANY_SIZE = METADATA - {"nbytes", "nelement", "numel"}
 _OF_ANY_SIZE |= {"new_empty", "new_full", "new_ones", "new_tensor", "new_zeros"}
+# With strict=True, older releases of PyTorch find no method of a tensor by hasattr.
+_PUBLIC = tuple(it for it in dir(Tensor) if not it.startswith("_"))
 _ARITHMETIC = "add", "sub", "mul", "truediv", "matmul", "pow"
 _OPERATORS = (
     *_ARITHMETIC,
@@ -60,7 +62,7 @@ class _Traced:
         return function(*args, **kwargs)
 
     def __getattr__(self, name: str) -> Any:
-        if name.startswith("_") or not hasattr(self.empty, name):
+        if name not in _PUBLIC:
             raise AttributeError(name)
         return getattr(self.empty if name in _OF_ANY_SIZE else self.whole(), name)
 
@@ -142,21 +144,27 @@ def _changed(owner: object, attributes: dict[str, Any]) -> Iterator[None]:
             del own[name]
 
 
-def _with_tables(module: Any) -> list[tuple[str, Any]]:
-    return [(name, getattr(module, name)) for name in module._paceline_parameters]
-
-
 class _Parameters:
     """A module's. Its forward finds the tables among them, and PyTorch's collection does not."""
 
-    def __init__(self, module: Any) -> None:
+    def __init__(self, module: nn.Module) -> None:
         self._module = module
+        self._all = [name for name, _ in module.named_parameters(remove_duplicate=False)]
+        self._distinct = [name for name, _ in module.named_parameters()]
 
-    def named(self, prefix: str = "", recurse: bool = True, remove_duplicate: bool = True) -> Any:
-        module = self._module
-        if torch.compiler.is_dynamo_compiling() or get_proxy_mode() is not None:
-            return module._named_members(_with_tables, prefix, recurse, remove_duplicate)
-        return type(module).named_parameters(module, prefix, recurse, remove_duplicate)
+    def named(
+        self, prefix: str = "", recurse: bool = True, remove_duplicate: bool = True
+    ) -> Iterator[tuple[str, Any]]:
+        is_in_forward = torch.compiler.is_dynamo_compiling() or get_proxy_mode() is not None
+        for name in self._distinct if remove_duplicate else self._all:
+            found: Any = self._module
+            for part in name.split("."):
+                found = getattr(found, part)
+            if (recurse or "." not in name) and (is_in_forward or not isinstance(found, _Traced)):
+                yield f"{prefix}.{name}" if prefix else name, found
+
+    def values(self, recurse: bool = True) -> Iterator[Any]:
+        return iter([it for _, it in self.named(recurse=recurse)])
 
 
 def _hide_tables(model: nn.Module, stack: ExitStack) -> None:
@@ -169,15 +177,15 @@ def _hide_tables(model: nn.Module, stack: ExitStack) -> None:
             traced[id(it)] = _Traced(it)
     if not traced:
         return
-    holders = {it for it in model.modules() if traced.keys() & map(id, it.parameters())}
-    for module in model.modules():
-        own = dict(module._parameters.items())
-        stack.enter_context(_changed(module, {"_paceline_parameters": tuple(own)}))
-        if module in holders:
-            tables = {name: traced[id(it)] for name, it in own.items() if id(it) in traced}
-            others = {name: it for name, it in own.items() if name not in tables}
-            listing = {"_parameters": others, "named_parameters": _Parameters(module).named}
-            stack.enter_context(_changed(module, {**tables, **listing}))
+    listings = {
+        it: _Parameters(it) for it in model.modules() if traced.keys() & map(id, it.parameters())
+    }
+    for module, listing in listings.items():
+        own = module._parameters
+        tables = {name: traced[id(it)] for name, it in own.items() if id(it) in traced}
+        others = {name: it for name, it in own.items() if name not in tables}
+        methods = {"parameters": listing.values, "named_parameters": listing.named}
+        stack.enter_context(_changed(module, {**tables, **methods, "_parameters": others}))
 
 
 def register() -> None:
