@@ -40,8 +40,9 @@ def test_the_laggard_of_two_skips_to_the_others_clock(up):
     cluster = up(mode="async")
     cluster.run("set", "idle_timeout=3600")
     with cluster.connect("quick") as quick, cluster.connect("slow") as slow:
+        table = quick.dense("t", 1)
         for _ in range(10):
-            quick.begin().push().wait()
+            quick.begin().push({table: [1]}).wait()
         clocks = []
         for step, _ in slow.steps(range(3)):
             clocks.append(step.clock)

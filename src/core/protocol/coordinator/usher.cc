@@ -37,6 +37,7 @@ void Usher::Review() {
       deaths[client->peer] = FollowDeath(*client);
   }
   deaths_ = std::move(deaths);
+  was_in_lockstep_ = ledger_.InLockstep();
   stays_ = std::move(stays);
   for (const auto& [record, client] : seated) {
     const pb::Attendance::Presence verdict = Judge(*record, *client);
@@ -48,7 +49,9 @@ Usher::Death Usher::FollowDeath(const Client& client) const {
   const pb::WorkerBeat& beat = client.beat.worker();
   const Client::Task task{beat.totals().steps(), beat.activity()};
   const auto known = deaths_.find(client.peer);
-  Death death = known == deaths_.end() ? Death{clients_.hearing().listened(), task} : known->second;
+  Death death = known == deaths_.end() ? Death{clients_.hearing().listened(), task,
+                                               was_in_lockstep_ || ledger_.InLockstep()}
+                                       : known->second;
   death.went_on = death.went_on || beat.went_on() || task != death.task;
   return death;
 }
@@ -57,8 +60,9 @@ pb::Attendance::Presence Usher::Judge(const pb::WorkerRecord& record, const Clie
   // A worker that was declared dead may only be slow, and a reset connection may be made again.
   const Duration patience = FromSeconds(ledger_.state().settings().idle_timeout());
   const auto death = deaths_.find(client.peer);
-  const bool may_hang = record.attendance().evicted_as() == record.member() ||
-                        MayHangIn(client.beat.worker().activity(), ledger_.InLockstep());
+  const bool may_hang =
+      record.attendance().evicted_as() == record.member() ||
+      (death != deaths_.end() && MayHangIn(death->second.task.second, death->second.in_lockstep));
   const bool hangs = may_hang && death != deaths_.end() && !death->second.went_on &&
                      std::ranges::none_of(record.attendance().seats(), IsStaying) &&
                      clients_.hearing().listened() - death->second.at > patience;

@@ -21,6 +21,7 @@ class Usher {
   struct Death {
     Duration at;  // By the hearing's clock.
     Client::Task task;
+    bool in_lockstep = false;
     bool went_on = false;  // Its own code has since left that task, so it does not hang there.
   };
 
@@ -34,6 +35,7 @@ class Usher {
 
   const Ledger& ledger_;
   ClientRoster& clients_;
+  bool was_in_lockstep_ = false;  // At the last review, which any new death came of.
   absl::flat_hash_map<Peer, Death> deaths_;
   absl::flat_hash_map<Peer, Stay> stays_;
 };

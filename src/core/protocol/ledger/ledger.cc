@@ -299,13 +299,14 @@ void Ledger::MeasureClocks() {
   Insist(minimum >= state_.minimum(), "the minimum never falls");
   state_.set_minimum(minimum);
   state_.set_highest_next_clock(highest);
-  state_.set_median(LowerMedian(clocks));
+  state_.set_median(LowerMedian(std::move(clocks)));
   if (state_.rules() < kRulesWithTurns) return;
   std::vector<Clock> of_trainers;
   for (const Member member : live_) {
     if (!record(member).part().only_watches()) of_trainers.push_back(record(member).next_clock());
   }
-  state_.set_upper_median(UpperMedian(of_trainers.empty() ? clocks : of_trainers));
+  state_.set_upper_median(of_trainers.empty() ? state_.median()
+                                              : UpperMedian(std::move(of_trainers)));
 }
 
 void Ledger::AdvanceHorizon(bool start) {
