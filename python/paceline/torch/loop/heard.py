@@ -8,6 +8,7 @@ from torch import Tensor
 from paceline.torch.tables.intercept import name_of, plain, uncompiled
 
 _ADDING = frozenset({"add_", "addcdiv_", "addcmul_", "index_add_", "sub_", "__iadd__", "__isub__"})
+_WHOLE_VIEWS = frozenset({"data", "detach", "flatten", "ravel", "reshape", "view", "view_as"})
 _SHOWING_TYPE = frozenset({"__deepcopy__", "__format__", "__reduce_ex__", "__repr__"})
 
 
@@ -41,7 +42,7 @@ class Heard(Tensor):
         for each in first if isinstance(first, list | tuple) else [first]:
             if not isinstance(each, Heard):
                 continue
-            if name in ("data", "detach") and result is not None:
+            if name in _WHOLE_VIEWS and result is not None and _is_alias(result, each):
                 Heard.listen(result, each._calls)
             elif name in _ADDING:
                 each._calls.has_added = True
@@ -50,13 +51,18 @@ class Heard(Tensor):
         return result
 
 
+def _is_alias(view: Tensor, gradient: Tensor) -> bool:
+    """reshape() may give a copy."""
+    return gradient.is_sparse or view.data_ptr() == gradient.data_ptr()
+
+
 def _clears(operation: str, arguments: list[Any]) -> bool:
     """Whatever the gradient holds. A tensor among the arguments may have been computed from it."""
     if operation == "__setitem__":
         index, value = arguments
         places = index if isinstance(index, tuple) else (index,)
         return all(map(_is_whole, places)) and _is_zero(value)
-    if operation in ("fill_", "mul_", "__imul__"):
+    if operation in ("constant_", "fill_", "mul_", "__imul__"):
         return _is_zero(arguments[0])
     return operation == "zero_"
 

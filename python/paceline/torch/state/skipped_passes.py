@@ -17,6 +17,7 @@ class SkippedPasses:
         self._records, self.worker = records, records.worker
         self._refusal = self.worker._refusal_to_end
         self._has_ended_a_pass = self._has_gone_on = False
+        self._handled = sys.exc_info()[1]  # The whole launch may run in an `except` clause.
         _unsaved.watch(self)
 
     def begin_loop(self) -> None:
@@ -47,7 +48,9 @@ class SkippedPasses:
         records = self._records
         if not is_leaving:
             return
-        if records.was_rolled_back or sys.exc_info()[1]:  # As in a `finally`.
+        error = sys.exc_info()[1]  # As in a `finally`.
+        is_failing = error not in (None, self._handled) and not _unsaved.is_good_exit(error)
+        if records.was_rolled_back or is_failing:
             self._refusal.drop()
             return
         has_gone_on, self._has_gone_on = self._has_gone_on, False
