@@ -8,7 +8,7 @@ from typing import Any
 
 from paceline._errors import StepDropped
 from paceline._rewind import Rewinder
-from paceline._source_state import plain_state
+from paceline._source_state import changes, plain_state
 from paceline._spare import Spares, differs, is_standard
 from paceline._step import Step, Ticket
 
@@ -44,6 +44,7 @@ class Account:
         self.changed_below = 0  # One past the last of those that a body has changed in place.
         self.source_state: dict[str, Any] = {}  # As the latest draw has left it.
         self.draw_changes_state = False
+        self.changed_by_draws: set[str] = set()  # The names in that state.
         self._entries: list[Entry] = []
         self._fresh: list[Any] = []  # A batch on its way there.
         self._spares, self._early_copies = Spares(), Spares(of_buffers=True)
@@ -75,6 +76,7 @@ class Account:
         if not self._fresh:
             return False
         self.draw_changes_state = self.source_state != before
+        self.changed_by_draws |= changes(before, self.source_state)
         batch = self._early_copies.of(self._fresh[0]) if copies else self._fresh[0]
         entry = Entry(batch, self._entries[-1].number + 1 if self._entries else self.rewinder.used)
         self._entries, self._fresh = [*self._entries, entry], []

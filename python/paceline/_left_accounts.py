@@ -10,7 +10,7 @@ from paceline._bookmark import Bookmark
 from paceline._errors import StepDropped
 from paceline._look_ahead import LookAhead
 from paceline._rewind import Rewinder, can_index, may_index
-from paceline._source_state import can_be_moved, plain_state, shows_position
+from paceline._source_state import can_be_moved, changes, plain_state, shows_position
 from paceline._spare import is_standard
 
 
@@ -53,17 +53,19 @@ class LeftAccounts:
             return False
         if account.rewinder.is_due() or not isinstance(source, Iterator):
             return True
-        if plain_state(source) != account.source_state:
+        changed = changes(account.source_state, plain_state(source))
+        if changed & account.changed_by_draws:
             return True
         account.settle()
-        if account.waiting() and not shows_position(source, account.draw_changes_state):
+        stands = not changed and shows_position(source, account.draw_changes_state)
+        if account.waiting() and not stands:
             self.close(account)
             raise StepDropped(
                 f"the last loop over this {type(source).__name__} has left batches unsaved, and "
                 "the script may or may not have moved it back to worker.cursor. Give steps() "
                 "itertools.chain(batches): the same one to go on, or a new one after a move"
             )
-        return False
+        return bool(changed)
 
 
 def _require_none_drawn_early(batches: Any, account: Account) -> None:

@@ -23,6 +23,10 @@ def plain_state(source: object) -> dict[str, Any]:
     return {name: _state_of(it) for name, it in _attributes(source).items()}
 
 
+def changes(before: dict[str, Any], after: dict[str, Any]) -> set[str]:
+    return {name for name in before | after if before.get(name) != after.get(name)}
+
+
 def shows_position(source: object, has_changed: bool) -> bool:
     """In its plain state, which its latest draw `has_changed`. An inner iterator may hide one."""
     values = _attributes(source).values()

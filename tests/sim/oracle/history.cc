@@ -118,8 +118,9 @@ void History::SaveSteps(const pb::Manifest& manifest, State& state) {
       std::ranges::transform(sum[table], cells, sum[table].begin(), std::plus{});
     }
     const auto weight = static_cast<double>(pushed.examples);
-    if (weight > 0) trained.insert(step.clock());
-    if (weight > 0 && step.bound() == kAsync) in_async.push_back(step.member());
+    if (weight == 0) continue;
+    trained.insert(step.clock());
+    if (step.bound() == kAsync) in_async.push_back(step.member());
     examples += weight;
     rate_by_examples += weight * std::prev(rates_.upper_bound(step.clock()))->second;
   }

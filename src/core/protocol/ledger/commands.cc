@@ -38,6 +38,23 @@ std::string DescribeBeginning(const pb::Command::Restore& restore) {
                      restore.begin().version());
 }
 
+std::string StopError(const pb::Command::Stop& stop, const pb::LedgerState& state) {
+  if (stop.extends() && stop.seen() < state.cleared_stop()) {
+    return "this worker is still under an earlier stop, after which others have trained again. "
+           "To stop them too, call clear_stop() first. If the call is for that earlier stop, "
+           "make it only while worker.stopped is false";
+  }
+  return "";
+}
+
+// False if it only extends an earlier stop.
+bool CountStop(const pb::Command::Stop& stop, pb::LedgerState& state) {
+  if (state.rules() >= kRulesWithStoppedMembers) state.set_stopped_member(state.last_member());
+  if (stop.seen() < state.stops()) return false;
+  state.set_stops(state.stops() + 1);
+  return true;
+}
+
 }  // namespace
 
 void Ledger::Refuse(const std::string& error) {
@@ -126,16 +143,8 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
                                                   {command.session(), command.pin().base()},
                                                   command.pin().hold() != 0));
     case pb::Command::kStop:
-      if (command.stop().extends() && command.stop().seen() < state_.cleared_stop()) {
-        Refuse(
-            "this worker is still under an earlier stop, after which others have trained again. "
-            "To stop them too, call clear_stop() first. If the call is for that earlier stop, "
-            "make it only while worker.stopped is false");
-      }
-      if (state_.rules() >= kRulesWithStoppedMembers)
-        state_.set_stopped_member(state_.last_member());
-      if (command.stop().seen() < state_.stops()) return;
-      state_.set_stops(state_.stops() + 1);
+      Refuse(StopError(command.stop(), state_));
+      if (!CountStop(command.stop(), state_)) return;
       return note("stop", "stopped the workers' loops");
     default:
       if (command.has_piece() && !TakePiece(command, position, outcome, effect)) return;

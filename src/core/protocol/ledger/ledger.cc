@@ -66,6 +66,18 @@ std::string TuningsError(const pb::Step& step) {
   return "";
 }
 
+void TakeRules(const pb::Manifest& manifest, bool trained, pb::LedgerState& state) {
+  if (state.rules() < kRulesWithSteppedAt && manifest.rules() >= kRulesWithSteppedAt) {
+    // Earlier rules did not tell steps from other changes.
+    state.set_stepped_at(state.pins().tables_changed());
+  }
+  if (state.rules() < kRulesWithAllWrites && manifest.rules() >= kRulesWithAllWrites &&
+      trained != (state.stepped_at() > 0)) {
+    state.set_stepped_at(trained ? state.version() : 0);  // A restore had left it as it was.
+  }
+  state.set_rules(manifest.rules());
+}
+
 }  // namespace
 
 Ledger::Ledger(pb::LedgerState state) : state_(std::move(state)) {
@@ -98,15 +110,7 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
          "a round follows its parent");
   state_.set_version(manifest.version());
   state_.set_round(manifest.round());
-  if (state_.rules() < kRulesWithSteppedAt && manifest.rules() >= kRulesWithSteppedAt) {
-    // Earlier rules did not tell steps from other changes.
-    state_.set_stepped_at(state_.pins().tables_changed());
-  }
-  if (state_.rules() < kRulesWithAllWrites && manifest.rules() >= kRulesWithAllWrites &&
-      trained() != (state_.stepped_at() > 0)) {
-    state_.set_stepped_at(trained() ? version() : 0);  // A restore had left it as it was.
-  }
-  state_.set_rules(manifest.rules());
+  TakeRules(manifest, trained(), state_);
   NoteTerm(manifest, *state_.mutable_terms());
   state_.set_quiet_rounds(manifest.quiet_rounds());
   state_.clear_squares();

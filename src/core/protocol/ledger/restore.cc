@@ -96,6 +96,12 @@ std::string ObjectionToUndoing(std::span<const std::string> ended) {
       fmt::join(named, ", "), named.size() < ended.size() ? " and others" : "");
 }
 
+void NoteEndedWorkers(const std::vector<std::string>& ended, pb::LedgerState& state) {
+  for (const std::string& name : ended) {
+    if (std::ranges::count(state.ended_workers(), name) == 0) state.add_ended_workers(name);
+  }
+}
+
 }  // namespace
 
 void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
@@ -124,9 +130,7 @@ void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
     if (restore.replace() && is_in_use && !ended.empty() && !restore.undo_ended()) {
       Refuse(ObjectionToUndoing(ended));
     }
-    for (const std::string& name : ended) {
-      if (std::ranges::count(state_.ended_workers(), name) == 0) state_.add_ended_workers(name);
-    }
+    NoteEndedWorkers(ended, state_);
     restore.replace() ? BeginRollback(restore, effect) : BeginRestore(restore.begin(), effect);
     state_.set_restoring(restore.checkpoint());
     if (!UnderFirstRules()) state_.set_restore_began_at(version());
