@@ -4,9 +4,9 @@
 
 **Cause.** The job has only its newest weights to show after a skipped pass.
 
-**Fix.** A script is refused at `close()`, `stop_job()` or its exit if its last loop was a skipped pass, an earlier launch has trained on from that pass, and no script has closed since the job's last step.
+**Fix.** A script is refused at `close()`, `stop_job()` or its exit if its last loop was a skipped pass, and a run that is [known to be unfinished](rerun_of_an_ended_script_fails_as_unfinished.md) has gone on from that pass to another.
 
-**Cost.** A request at each pass's end, and a commit at `close()` after several loops. A shorter script that is run on purpose amid an unfinished run is refused too.
+**Cost.** A commit for each pass after a script's first, and then one at `close()`. A shorter script that is run on purpose amid an unfinished run is refused too.
 
 **What is left** has [its own account](restart_chooses_a_worse_best_model.md).
 

@@ -1,7 +1,11 @@
-# The rerun of a script that has ended fails as unfinished
+# The rerun of a script that had ended failed as unfinished
 
-Found by an independent test of the fixes, before their release. It is open.
+**Found by** an independent test of the fixes, before their release. A script with early stopping and no `close()` exited with 1 in each later run.
 
-**Cause.** Only `close()` notes a script's end, so one without it looks killed. The refusal stays, since [the silent early stop](k18_restart_stops_early_on_the_newest_weights.md) was worse. No fix has been tried yet.
+**Cause.** Only `close()` noted a script's end, so one without it looked killed.
+
+**Fix.** [A run](rerun_of_an_old_day_is_refused_for_good.md) is unfinished only if its latest pass is, or if its `with` block has not ended well.
+
+**Set aside.** An exit handler could note the end, but none runs in a forked child, or before a rerun in the same process.
 
 **Test.** `tests/bugs/44-epoch-state/rerun_of_an_ended_script_fails_as_unfinished.py`.

@@ -432,6 +432,7 @@ class Worker:
             _leave(self._handle, 1 if issubclass(kind, KeyboardInterrupt) else None)
             if _unsaved.is_good_exit(error) and not self._handle.inherited:
                 _unsaved.settle_kept(self)
+                self._raise_refusal()
         elif not self._handle.inherited:
             self.close()
 

@@ -10,7 +10,6 @@ Cause: python/paceline/_late_refusal.py:LateRefusal.keep leaves a refusal within
   and Worker.__exit__ neither closes nor delivers it after SystemExit(0).
 """
 
-# Open: wrong answer.
 import subprocess
 import sys
 

@@ -10,7 +10,7 @@ Promise: A1; docs/pytorch.md refuses this only "if an unfinished run has trained
 Cause: python/paceline/torch/state/skipped_passes.py:SkippedPasses.settle notes a script's end only
   in a close() with no sys.exc_info(). Since 30d765c1.
 """
-# Open: broken promise.
+# Variants: --exit-0
 
 import subprocess
 import sys

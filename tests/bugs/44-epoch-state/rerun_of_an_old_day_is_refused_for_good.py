@@ -11,7 +11,6 @@ Cause: python/paceline/torch/state/skipped_passes.py:SkippedPasses.end_pass take
   _ENDED for an unfinished run's, but a launch with one loop, or a stopped one, never writes _ENDED.
   Since 30d765c1.
 """
-# Open: broken promise.
 # Variants: --stop
 
 import sys

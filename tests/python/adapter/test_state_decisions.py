@@ -2,11 +2,11 @@
 
 import subprocess
 import sys
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import pytest
 import torch
-from state_support import ROWS, Crash, in_job, items, launch, on_ranks, train
+from state_support import ROWS, Crash, in_job, items, launch, on_ranks, train, wrap
 
 import paceline
 
@@ -41,6 +41,31 @@ def test_a_restart_cannot_end_before_the_place_of_an_unfinished_run(job, crash_i
         run(job, range(2))
     run(job, range(3))
     assert in_job(job) == [3] * ROWS
+
+
+@pytest.mark.parametrize("how", ["crash between passes", "stop amid a pass", "no block"])
+def test_a_run_is_unfinished_until_it_has_ended_or_another_has_begun(job, how):
+    worker = paceline.connect(job, "w")
+    with suppress(Crash), nullcontext() if how == "no block" else worker:
+        model, optimizer = wrap(worker)
+        train(model, optimizer, items("epoch 0"))
+        train(model, optimizer, items("epoch 1"), 2 if how == "no block" else None)
+        if how == "crash between passes":
+            raise Crash
+        optimizer.stop_job()
+        train(model, optimizer, items("epoch 2"))
+    paceline.connect(job, "w").close()
+    with pytest.raises(paceline.InvalidArgument, match="stopped after pass 'epoch 0'"):
+        run(job, [0])
+    run(job, [7, 8], crash_in=8)
+    run(job, [0])
+
+
+def test_a_run_ends_with_a_launch_that_has_only_its_last_pass(job):
+    run(job, range(2), crash_in=1)
+    run(job, [1])
+    run(job, [0])
+    assert in_job(job) == [2] * ROWS
 
 
 def test_a_restart_cannot_stop_the_job_after_a_pass_that_it_has_skipped(job):

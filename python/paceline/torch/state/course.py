@@ -165,6 +165,8 @@ class Course:
             if self._epochs is None:
                 loop = None if pass_name is None else f"pass {pass_name}"
                 self._editor.sequels.begin(loop, lambda: self._editor.is_finished(data))
+                if pass_name is not None and not over_files:
+                    self._skipped.begin_pass(pass_name)
             if is_new:
                 self._progress.begin_loop(data, workers)
                 self._editor.count_from(data)

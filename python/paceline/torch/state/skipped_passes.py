@@ -1,35 +1,55 @@
 """Outside epochs(), a restart sees the job's newest weights after each pass that it skips."""
 
 import sys
+import weakref
+from typing import Any
 
+import paceline
 from paceline import _unsaved
 from paceline._conditions import Condition, assign_if
 from paceline.torch.state.edits import Gap
 from paceline.torch.state.records import Records
 
-_ENDED = "last step of a script that has ended"
+_RUN = "run over passes"
+
+# The job's last step at the end of each script's first pass. A script may have many optimizers.
+_first_ends: "weakref.WeakKeyDictionary[paceline.Worker, int]" = weakref.WeakKeyDictionary()
 
 
 class SkippedPasses:
-    """So it must not end after a pass that an unfinished run has trained on from."""
+    """So it must not end after a pass from which a run that is known to be unfinished went on.
+
+    That run's latest pass is unfinished, or its worker's `with` block has not ended well.
+    """
 
     def __init__(self, records: Records) -> None:
         self._records, self.worker = records, records.worker
         self._refusal = self.worker._refusal_to_end
-        self._has_ended_a_pass = self._has_gone_on = False
+        self._reached: str | None = None  # The run's latest pass, if this script has come to it.
+        self._is_in_pass = False
         self._handled = sys.exc_info()[1]  # The whole launch may run in an `except` clause.
         _unsaved.watch(self)
 
     def begin_loop(self) -> None:
         self._refusal.drop()
-        self._has_gone_on = self._has_ended_a_pass
+        self._is_in_pass = False
+
+    def begin_pass(self, name: str) -> None:
+        found, self._is_in_pass = self._records.get(_RUN), True
+        run = found if self._is_finished(name) else self._own_run(name, found)
+        if run != found:
+            self._records.put(_RUN, run)
+        if run and run["pass"] == name:
+            self._reached = name
+            _unsaved.keep(self)
 
     def end_pass(self, name: str, gap: Gap) -> None:
-        records, self._has_ended_a_pass = self._records, True
-        if not (self.worker.came_late and gap.is_closed(records)):
+        records, self._is_in_pass = self._records, False
+        if self.worker in _first_ends and not self.worker.came_late:
             return
-        at_its_end = (records.get(f"pass {name}") or {}).get("stepped_at")
-        if records.stepped_at() not in (at_its_end, records.get(_ENDED)):
+        at_its_end = (records.get(f"pass {name}") or {}).get("stepped_at", 0)
+        _first_ends.setdefault(self.worker, at_its_end)
+        if self.worker.came_late and gap.is_closed(records) and self._is_amid_run(at_its_end):
             self._refusal.keep(
                 f"this script has stopped after pass '{name}', which it has skipped, but the job "
                 "has trained on from there and has not ended. A validation has seen later weights. "
@@ -45,17 +65,36 @@ class SkippedPasses:
         self._refusal.deliver()
 
     def settle(self, is_leaving: bool, timeout: float | None) -> None:
-        records = self._records
         if not is_leaving:
             return
         error = sys.exc_info()[1]  # As in a `finally`.
-        is_failing = error not in (None, self._handled) and not _unsaved.is_good_exit(error)
-        if records.was_rolled_back or is_failing:
+        is_raising = error not in (None, self._handled)
+        if self._records.was_rolled_back or (is_raising and not _unsaved.is_good_exit(error)):
             self._refusal.drop()
             return
-        has_gone_on, self._has_gone_on = self._has_gone_on, False
         self.require_none_before_stop()
-        if has_gone_on and not self.worker.stopped:
-            condition = Condition(records.since)  # After a rollback it is not so.
-            atoms = records.atoms(_ENDED, assign_if(self.worker, [], condition, timeout).stepped_at)
-            assign_if(self.worker, atoms, condition._replace(written=[_ENDED]), timeout)
+        with self._records.within(timeout):
+            self._end_launch(self._is_in_pass and (is_raising or self.worker.stopped))
+
+    def _own_run(self, name: str, found: Any) -> dict[str, Any] | None:
+        """A script whose first pass is a new one takes the place of any earlier run."""
+        since = found["since"] if found and found["pass"] == name else _first_ends.get(self.worker)
+        if since is None:
+            return None
+        return {"since": since, "pass": name, "will_close": self.worker._is_in_block}
+
+    def _end_launch(self, is_cut_short: bool) -> None:
+        records, reached, self._reached = self._records, self._reached, None
+        if reached is not None and (run := records.get(_RUN)) and run["pass"] == reached:
+            atoms = records.atoms(_RUN, run | {"will_close": False} if is_cut_short else None)
+            condition = Condition(records.since, written=[_RUN])  # After a rollback it is not so.
+            assign_if(self.worker, atoms, condition, records.timeout)
+
+    def _is_amid_run(self, step: int) -> bool:
+        run = self._records.get(_RUN)
+        if not run or step < run["since"] or step == self._records.stepped_at():
+            return False
+        return bool(run["will_close"]) or not self._is_finished(run["pass"])
+
+    def _is_finished(self, name: str) -> bool:
+        return self._records.get(f"pass {name}") is not None
