@@ -229,6 +229,75 @@ def test_other_writes_of_zeros_are_refused_as_changes(worker, zero, is_late):
         pair(worker, zeroing(zero, is_late))
 
 
+def replacing(replace):
+    def script(model, optimizer):
+        for at in threes(optimizer, range(3)):
+            if at == 1:
+                replace(model[0])
+            for each in (model[0], model[0] + model[1]):
+                (each.sum() * 10**at / 3).backward()
+
+    return script
+
+
+def zeros_after_a_look(it):
+    if it.grad.isfinite().all() and it.grad.norm() < 9:
+        it.grad = torch.zeros_like(it.grad)
+
+
+@pytest.mark.parametrize("own", [False, True])
+@pytest.mark.parametrize(
+    "replace",
+    [
+        lambda it: setattr(it, "grad", torch.zeros_like(it)),
+        lambda it: setattr(it.grad, "data", it.grad.new_zeros(2)),
+        lambda it: it.grad.copy_(torch.zeros(it.grad.shape)),
+        lambda it: it.grad.data.__setitem__(..., torch.zeros(2)),
+        zeros_after_a_look,
+    ],
+)
+def test_zeros_in_a_gradients_place_clear_it(worker, replace, own):
+    pair(worker, replacing(replace), own_gradients=own)
+
+
+@pytest.mark.parametrize(
+    ("replace", "own"),
+    [
+        (lambda it: setattr(it, "grad", it.grad * 0), False),
+        (lambda it: setattr(it, "grad", torch.ones(2)), False),
+        (lambda it: setattr(it, "grad", torch.ones(2)), True),
+        (lambda it: it.grad.copy_(torch.ones(2)), True),
+    ],
+)
+def test_other_values_in_a_gradients_place_are_refused(worker, replace, own):
+    with pytest.raises(paceline.InvalidArgument, match="overwritten" if own else "has changed"):
+        pair(worker, replacing(replace), own_gradients=own)
+
+
+def put_aside(it):
+    kept, it.grad = it.grad, torch.zeros_like(it)
+    it.sum().backward()
+    it.grad += kept
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda it: setattr(it, "grad", (it.grad * torch.tensor([0, 1])).nan_to_num()),
+        lambda it: setattr(it.grad, "data", it.grad.data * torch.tensor([0, 1])),
+        lambda it: it.grad.copy_(torch.where(it.grad > 0, it.grad, 0)),
+        put_aside,
+    ],
+)
+def test_a_gradient_that_is_computed_from_the_old_one_clears_nothing(worker, change):
+    def script(model, optimizer):
+        for used in threes(optimizer, [1, 0, 1, 1, 1, 0]):
+            ((model[0] + model[1] if used else model[1]).sum() / 3).backward()
+            change(model[0])
+
+    pair(worker, script, own_gradients=True)
+
+
 def test_a_gradient_amid_a_group_is_compiled_past_and_copied_as_a_plain_one(worker):
     def script(model, optimizer):
         compiled = torch.compile(model, backend="aot_eager")

@@ -60,7 +60,7 @@ def test_a_seeded_restart_may_draw_from_another_generator(worker, source):
     draw = {
         "new": lambda: np.random.default_rng().random(),
         "kept": kept.random,
-        "global": np.random.random,  # noqa: NPY002
+        "global": np.random.random,
         "python": random.random,
     }[source]
     first, again = (launch(worker, lambda it: it.weight.data.fill_(draw()), seed=0) for _ in "12")

@@ -16,6 +16,11 @@ def gradient_type(parameter: Tensor) -> torch.dtype:
     return getattr(parameter, "grad_dtype", None) or parameter.dtype
 
 
+def is_zero(gradient: Tensor) -> bool:
+    with plain():
+        return not gradient.any()
+
+
 class Marks:
     """A dense mark is all -0.0, which adds nothing, and which a write of zeros changes.
 
@@ -29,6 +34,7 @@ class Marks:
     def forget(self) -> None:
         self.dense: dict[str, tuple[Tensor, int]] = {}  # With their versions.
         self._calls: dict[str, Calls] = {}  # They are still heard after backward() has added.
+        self._began_at_zero: dict[str, bool] = {}  # Of strangers that backward() has added to.
         self._parts: dict[str, Part] = {}
 
     def place(self, dense: Collection[str], rows: Collection[Part]) -> None:
@@ -46,24 +52,55 @@ class Marks:
             each.gradient = [self._parts[it] for it in each.dims if it in self._parts]
 
     def listen(self, name: str, gradient: Tensor) -> None:
-        Heard.listen(gradient, self._calls[name])
+        if name not in self._began_at_zero:  # The script may yet add the mark to that one.
+            Heard.listen(gradient, self._calls[name])
+
+    def before_adding(self, name: str) -> None:
+        if (stranger := self._stranger(name)) is None:
+            self._began_at_zero.pop(name, None)
+        else:
+            self._began_at_zero.setdefault(name, is_zero(stranger))
 
     def is_dense_mark(self, name: str, gradient: Tensor) -> bool:
         is_placed = name in self.dense and self.dense[name][0] is gradient
-        return is_placed and not self._calls[name].has_added and not gradient.any()
+        return is_placed and not self._calls[name].has_added and is_zero(gradient)
 
     def is_mark(self, part: Part) -> bool:
         return self._parts.get(part.table) is part
 
     def zeroed(self) -> set[str]:
-        return {name for name, calls in self._calls.items() if calls.has_cleared}
+        return set(filter(self.is_zeroed, self._calls))
+
+    def is_zeroed(self, name: str) -> bool:
+        if self._calls[name].has_cleared:
+            return True
+        stranger = self._stranger(name)
+        return stranger is not None and (self._began_at_zero.get(name) or is_zero(stranger))
+
+    def is_overwritten(self, name: str) -> bool:
+        """With values that may come from a read that is not heard, as torch.tensor()'s is not."""
+        is_new = self._calls[name].has_overwritten or self._stranger(name) is not None
+        return is_new and not self.is_zeroed(name)
+
+    def is_replaced(self, name: str) -> bool:
+        with plain():
+            gradient = self._mirror.parameters[name].grad
+        return gradient is not None and Heard.calls_of(gradient) is not self._calls[name]
+
+    def _stranger(self, name: str) -> Tensor | None:
+        """What has replaced a gradient that the script has not read."""
+        if self._calls[name].has_read or not self.is_replaced(name):
+            return None
+        with plain():
+            return self._mirror.parameters[name].grad
 
     def is_altered(self, name: str) -> bool:
         """By a write that neither clears nor adds, and so cannot reach the batches that wait."""
-        if name not in self.dense or self._calls[name] != Calls():
+        if name not in self.dense or self._calls[name].has_added or self.is_zeroed(name):
             return False
         mark, version = self.dense[name]
-        return mark._version != version or not mark.signbit().all()
+        with plain():
+            return self.is_replaced(name) or mark._version != version or not mark.signbit().all()
 
     def written_to(self) -> set[str]:
         return {name for name, (mark, version) in self.dense.items() if mark._version != version}

@@ -13,7 +13,7 @@ _latest_entropy: list[int] = []  # With which NumPy has seeded a generator that 
 
 def generator_states() -> set[int]:
     """As checksums. A draw adds one, and so does a new generator with no seed."""
-    states = [random.getstate(), np.random.get_state(legacy=False), *_latest_entropy]  # noqa: NPY002
+    states = [random.getstate(), np.random.get_state(legacy=False), *_latest_entropy]
     if _latest_entropy:  # Nothing else lists them, and a seeded script need not pay for the search.
         states += (it.state for it in gc.get_objects() if issubclass(type(it), BitGenerator))
     return {zlib.crc32(pickle.dumps(it)) for it in states}
