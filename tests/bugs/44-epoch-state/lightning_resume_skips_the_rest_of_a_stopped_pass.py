@@ -10,7 +10,6 @@ Cause: python/paceline/torch/state/course.py:Course.end_loop tells Resume only o
   so the checkpoint does not name the stopped one that Lightning has gone past.
 """
 
-# Open: lost data.
 import pytorch_lightning as lightning
 import torch
 

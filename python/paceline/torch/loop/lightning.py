@@ -53,7 +53,7 @@ class Trainer:
         _clear_in_time(trainer.fit_loop.epoch_loop)
         self._plateaus.restore_metrics(trainer)
         self._restore_length(trainer)
-        self._checkpoints.begin_loop()
+        self._checkpoints.begin_loop(pass_in(plan.batches))
         progress = trainer.fit_loop.epoch_loop.batch_progress
         progress.state_dict = partial(self._saved_progress, progress)
         limit = trainer.num_training_batches
@@ -75,7 +75,9 @@ class Trainer:
             return
         epoch, fetcher = trainer.fit_loop.epoch_loop, trainer.fit_loop._data_fetcher
         if loop.source.name is not None:
+            self._checkpoints.stopped.note_step()
             if has_pushed and epoch._num_ready_batches_reached():  # The pass will have no end.
+                self._checkpoints.stopped.note_limit()
                 self._checkpoints.count(loop.handed_out)
                 self._checkpoints.note_in_job()
             return

@@ -8,6 +8,7 @@ from paceline import _unsaved
 from paceline._errors import RolledBack
 from paceline.torch.state.records import START, Records
 from paceline.torch.state.start import Origin
+from paceline.torch.state.stopped_passes import StoppedPasses
 
 
 class Resume:
@@ -24,6 +25,7 @@ class Resume:
         self._was_told = False
         self._own_record = f"batches of session {self.worker._session} since {records.since}"
         self.loop_numbers = itertools.count(1)  # Through all fits of one optimizer.
+        self.stopped = StoppedPasses(records)
         _unsaved.watch(self)
 
     # Passes. A script may well come to them again, so only leaving one out is refused.
@@ -57,6 +59,12 @@ class Resume:
             self._was_told or self._records.was_rolled_back or self.worker.stopped
         ):
             self.require_passes()
+
+    def saved_stop(self, is_stopping: bool) -> dict[str, Any]:
+        return {**self._start, "passes": self.stopped.saved(is_stopping)}
+
+    def load_stop(self, saved: dict[str, Any] | None) -> None:
+        self.stopped.load(saved["passes"] if saved and self._is_of_this_job(saved) else [])
 
     # Own batches, which have no names. A count is a launch's loops, and the batches of the last.
 
