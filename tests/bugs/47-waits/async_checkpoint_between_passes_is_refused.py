@@ -11,7 +11,6 @@ Cause: python/paceline/torch/loop/distributed.py:watch_collectives goes by each 
   collectives, whichever thread has run them.
 """
 
-# Open: crash.
 import os
 import time
 

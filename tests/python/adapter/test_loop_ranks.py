@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
 from loop_support import (
     IDS,
     Model,
@@ -312,3 +313,32 @@ def distributed_rank(job, store, rank):
 def test_a_collective_in_a_pass_and_a_ddp_wrapper_are_refused(job, tmp_path):
     with multiprocessing.get_context("spawn").Pool(2) as pool:
         pool.starmap(distributed_rank, [(job, tmp_path / "store", rank) for rank in range(2)], 1)
+
+
+def saving_rank(job, folder, rank):
+    def save(name):
+        return dcp.async_save({"value": torch.ones(1)}, checkpoint_id=folder / name)
+
+    def train(name, get_save):
+        for _ in optimizer.steps(a_pass(name)):
+            get_save().result()
+            loss_of(model, IDS).backward()
+            optimizer.step()
+
+    os.environ["GLOO_SOCKET_IFNAME"] = "lo"
+    dist.init_process_group("gloo", f"file://{folder}/store", rank=rank, world_size=2)
+    with paceline.connect(job) as worker:
+        model, optimizer = wrap(worker)
+        dist.barrier()
+        earlier = save("earlier")
+        train("after a save", lambda: earlier)
+        earlier.result()
+        dist.barrier()
+        with pytest.raises(paceline.InvalidArgument, match="ran a collective"):
+            train("with saves", lambda: save("within"))
+    dist.destroy_process_group()
+
+
+def test_an_async_save_is_refused_only_if_a_pass_begins_it(job, tmp_path):
+    with multiprocessing.get_context("spawn").Pool(2) as pool:
+        pool.starmap(saving_rank, [(job, tmp_path, rank) for rank in range(2)], 1)

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import torch.distributed as dist
@@ -10,7 +11,8 @@ from torch.utils.data import DataLoader, RandomSampler, SequentialSampler
 
 from paceline._errors import InvalidArgument
 from paceline._loader_feed import sampler_role
-from paceline.torch.state.collectives import count_of, has_peers
+from paceline.torch.state.async_saves import count_without_saves, running_threads
+from paceline.torch.state.collectives import has_peers
 
 _IN_A_PASS = (
     "the loop over a pass ran a collective, such as all_reduce or DDP's. That would hang, since "
@@ -35,6 +37,7 @@ def watch_collectives(
         return lambda: None
     c10d: Any = dist.distributed_c10d
     world, rank, store = dist.group.WORLD, dist.get_rank(), c10d._get_default_store()
+    count_of = partial(count_without_saves, threads=running_threads())  # Of earlier saves.
     before = {group: count_of(group) for group in c10d._world.pg_map}
     key = "paceline.own" if pass_name is None else f"paceline/{pass_name}"
     if len(before) > 1:

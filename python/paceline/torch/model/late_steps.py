@@ -5,7 +5,8 @@ from typing import Any
 
 import torch.distributed as dist
 
-from paceline.torch.state.collectives import count_of, has_peers
+from paceline.torch.state.async_saves import count_without_saves
+from paceline.torch.state.collectives import has_peers
 
 
 class LateSteps:
@@ -35,4 +36,4 @@ def _count_collectives() -> list[int]:
     if not has_peers():
         return []
     c10d: Any = dist.distributed_c10d
-    return [count_of(group) for group in (dist.group.WORLD, *c10d._world.pg_map)]
+    return [count_without_saves(group) for group in (dist.group.WORLD, *c10d._world.pg_map)]
