@@ -1,1 +1,1 @@
-paceline_test(host paceline_host paceline_test_support)
+paceline_test(host paceline_host paceline_etcd_relay paceline_test_support)

@@ -59,6 +59,20 @@ TEST_F(HostCommand, RestartsWhatDiesAndOutlivesABadEditOfTheJobFile) {
   EXPECT_EQ(Paceline({"host", "--check"}).exit_code, 1);
 }
 
+TEST_F(HostCommand, RestartsARelayWithoutItsMember) {
+  Process host = Start();
+  Succeed({"found"});
+  const pid_t member = PidOf("etcd0");
+  const pid_t relay = PidOf("the relay of etcd0");
+  kill(relay, SIGKILL);
+  EXPECT_TRUE(Eventually([&] { return PidOf("the relay of etcd0") != relay; }));
+  PushOne();
+  EXPECT_EQ(PidOf("etcd0"), member);
+  host.Signal(SIGTERM);
+  EXPECT_EQ(host.Wait(), 0);
+  EXPECT_NE(kill(PidOf("the relay of etcd0"), 0), 0);
+}
+
 TEST_F(HostCommand, FollowsAJobFileThatArrivesBeforeItsSecret) {
   Process host = Start();
   Succeed({"found"});

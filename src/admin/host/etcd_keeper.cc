@@ -79,7 +79,7 @@ void EtcdKeeper::Keep(const std::stop_token& stop) {
 
 void EtcdKeeper::Tend(const Job& job) {
   warden_.set_roster(RosterOf(job));
-  if (relay_) relay_->Update(job);
+  if (process_) relay_->Revive(job);
   WatchProcess(job);
   absl::Cleanup note_failure = [this] { cannot_read_ = true; };
   if (!process_) FollowOwnEntry(job);
@@ -203,7 +203,7 @@ void EtcdKeeper::Start(const Job& job, const EtcdDecision& decision,
                        const std::vector<std::string>& flags) {
   client_.emplace(EtcdOptions{{"https://" + member_.address}, job.etcd.tls, kPeriod});
   carried_over_ = false;
-  process_ = Process::Spawn(relay_.emplace(job, member_).LaunchBehind(job, member_, flags));
+  process_ = Process::Spawn(relay_.emplace(job, member_).LaunchBehind(job, flags));
   spdlog::info("started {} as process {}", member_.name, process_->pid());
   warden_.OnStarted(decision, RandomId(), Time::clock::now());
   Publish();

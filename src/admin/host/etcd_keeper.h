@@ -6,7 +6,7 @@
 #include <string>
 #include <thread>
 
-#include "admin/host/etcd_relay.h"
+#include "admin/host/relay_process.h"
 #include "admin/local_cluster/etcd_folder.h"
 #include "admin/process/process.h"
 #include "admin/process/restart_pace.h"
@@ -55,7 +55,7 @@ class EtcdKeeper {
   EtcdFolder folder_;
   EtcdWarden warden_;
   std::optional<Process> process_;
-  std::optional<EtcdRelay> relay_;  // Of that process, as is the next.
+  std::optional<RelayProcess> relay_;  // Of that process, as is the next.
   std::optional<EtcdClient> client_;
   bool carried_over_ = false;  // Into the cluster of that process.
   bool has_warned_ = false;

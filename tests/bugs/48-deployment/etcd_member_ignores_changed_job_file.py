@@ -53,7 +53,7 @@ def main():
     r.signal("TERM", node)
     need(r.until(lambda: r.pid(node) != before, 30), "it is started again")
     moved = r.until(
-        lambda: r.well() and ("--port" in sys.argv or Path("disk-s1/moved").exists()), 90
+        lambda: r.well() and ("--port" in sys.argv or Path("disk-s1/moved").exists()), 15
     )
     flags = Path(f"/proc/{r.pid(node)}/cmdline").read_text().split("\0")
     print(f"expected: {node} restarts with {new}. It does: {moved}")

@@ -1,13 +1,14 @@
 """`paceline host` alone is suspended on two machines, and all nodes run on. No step is saved until
-one of them is resumed. At d573471f the job goes on at its full pace. The control suspends one.
+one of them is resumed. The control suspends one.
 
-Kind: stall (a regression of 0ab607c7, whose recorded costs do not name it)
-Needs: two suspended supervisors
+With --relays, the relays of two members are suspended instead, and their hosts must replace them.
+
 Promise: docs/promises.md: the job goes on while a majority of etcd and of each shard runs
-Cause: EtcdRelay carries all of a member's peer traffic on a thread of the host's process.
+Cause: a thread of the host's process carried all of its member's peer traffic.
 """
 
-# Open: stall.
+# Variants: --relays
+import sys
 import time
 
 from rig import Rig
@@ -18,7 +19,9 @@ def main():
     rig = Rig(servers=3, machines=1, init="--shards 1")
     rig.worker("m0", "w", floats=1000)
     wait_until(lambda: rig.acks(["w"]), "first steps")
-    rig.signal("STOP", *rig.servers[: 1 if CONTROL else 2])
+    relays = [f"the relay of {node}" for node in rig.host_of if node.startswith("etcd")]
+    victims = relays if "--relays" in sys.argv else rig.servers
+    rig.signal("STOP", *victims[: 1 if CONTROL else 2])
     time.sleep(1)
     before = len(rig.acks(["w"]))
     goes_on = rig.until(lambda: len(rig.acks(["w"])) > before + 10, 40)

@@ -49,7 +49,7 @@ def main():
         subprocess.Popen(f"strace -f -o /dev/null {delay} -p {rig.pid(victim)}".split())
     else:
         threading.Thread(target=stutter, daemon=True).start()
-    if rig.until(is_named_and_relieved, 120):
+    if rig.until(is_named_and_relieved, 120 if CONTROL else 25):
         return False
     print(f"{victim} still leads, or is not named. Warnings:", rig.status().get("warnings"))
     return True

@@ -151,14 +151,13 @@ class Rig:
     def pid(self, name):
         if name in self.procs:
             return self.procs[name].pid
-        return int(
-            re.findall(
-                rf"started {name} as process (\d+)", Path(self.host_of[name] + ".log").read_text()
-            )[-1]
-        )
+        log = Path(self.host_of[name.removeprefix("the relay of ")] + ".log").read_text()
+        return int(re.findall(rf"started {name} as process (\d+)", log)[-1])
 
     def signal(self, sig, *names):
-        for name in names:
+        """A member of etcd that is named together with its host takes its relay along."""
+        members = [it for it in names if it.startswith("etcd") and self.host_of.get(it) in names]
+        for name in (*names, *(f"the relay of {member}" for member in members)):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(self.pid(name), getattr(signal, "SIG" + sig))
 

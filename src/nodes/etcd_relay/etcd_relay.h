@@ -1,10 +1,10 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <set>
 #include <string>
 
-#include "admin/local_cluster/etcd_member.h"
 #include "runtime/net/listener.h"
 #include "runtime/net/resolver.h"
 
@@ -18,17 +18,20 @@ namespace paceline {
 // The member listens on loopback, and dials through an HTTP proxy. Its TLS passes through unread.
 class EtcdRelay {
  public:
-  // Throws Error if it cannot listen at the member's peer address.
-  EtcdRelay(const Job& job, const EtcdMemberSpec& member);
+  struct Addresses {
+    Address for_peers;
+    Address proxy;   // It listens here last.
+    Address member;  // Where the member listens, by number.
+  };
+
+  // Throws Error if it cannot listen.
+  EtcdRelay(const Addresses& addresses, std::set<std::string> peers);
   ~EtcdRelay() { thread_.Stop(); }
   EtcdRelay(const EtcdRelay&) = delete;
   EtcdRelay& operator=(const EtcdRelay&) = delete;
 
-  // For the other members' addresses.
-  void Update(const Job& job);
-  // As EtcdLaunch, for a member that is to use this relay.
-  Launch LaunchBehind(const Job& job, EtcdMemberSpec member,
-                      const std::vector<std::string>& flags) const;
+  // None is forgotten: a member that has moved stays in etcd until its successor has joined.
+  void AddPeer(std::string address);
 
  private:
   struct Caller;
@@ -39,6 +42,7 @@ class EtcdRelay {
   void Dial(const std::shared_ptr<Caller>& caller, const Address& peer);
   void Join(Socket member, Socket peer);
 
+  std::mutex peers_mutex_;
   std::set<std::string> peers_;  // The proxy dials no other address.
   const Endpoint member_;
   IoThread thread_;

@@ -1,20 +1,14 @@
-#include "admin/host/etcd_relay.h"
+#include "nodes/etcd_relay/etcd_relay.h"
 
 #include <spdlog/spdlog.h>
 
-#include "admin/host/splice.h"
-#include "runtime/config/own_name.h"
+#include "core/protocol/timing/replication.h"
+#include "nodes/etcd_relay/splice.h"
 
 namespace paceline {
 namespace {
 
-constexpr const char* kLoopback = "127.0.0.1";
 constexpr size_t kLongestRequest = 4096;
-
-// Should another program take it first, the member ends, and is started again with another.
-Endpoint FreeEndpoint() {
-  return Socket::Listen({asio::ip::make_address(kLoopback), 0}).local_endpoint();
-}
 
 // Only etcd can tell a stranger from a peer, so the listener counts none.
 Listener::Handlers Accepting(Listener& listener, std::function<void(Socket)> take) {
@@ -35,31 +29,19 @@ struct EtcdRelay::Caller {
   std::string request;
 };
 
-EtcdRelay::EtcdRelay(const Job& job, const EtcdMemberSpec& member)
-    : member_(FreeEndpoint()),
-      from_peers_(thread_, ParseAddress(NumericListenAddress(member.PeerListenAddress())),
+EtcdRelay::EtcdRelay(const Addresses& addresses, std::set<std::string> peers)
+    : peers_(std::move(peers)),
+      member_(asio::ip::make_address(addresses.member.host), addresses.member.port),
+      from_peers_(thread_, addresses.for_peers,
                   Accepting(from_peers_, std::bind_front(&EtcdRelay::OnPeer, this))),
-      from_member_(thread_, {kLoopback, 0},
+      from_member_(thread_, addresses.proxy,
                    Accepting(from_member_, std::bind_front(&EtcdRelay::OnMember, this))) {
-  Update(job);
   thread_.Start("etcd-relay");
 }
 
-void EtcdRelay::Update(const Job& job) {
-  std::set<std::string> peers;
-  for (const EtcdMemberSpec& peer : job.etcd_members) peers.insert(peer.peer_address);
-  // A member that has moved stays in etcd until its successor has joined.
-  thread_.Post([this, peers]() mutable { peers_.merge(peers); });
-}
-
-Launch EtcdRelay::LaunchBehind(const Job& job, EtcdMemberSpec member,
-                               const std::vector<std::string>& flags) const {
-  member.peer_listen = ToString({kLoopback, member_.port()});
-  Launch launch = EtcdLaunch(job, member, flags);
-  launch.environment["HTTPS_PROXY"] = "http://" + ToString(from_member_.address());
-  // Its JSON gateway dials its own client port.
-  launch.environment["NO_PROXY"] = NumericListenAddress(member.ListenAddress());
-  return launch;
+void EtcdRelay::AddPeer(std::string address) {
+  const std::scoped_lock lock(peers_mutex_);
+  peers_.insert(std::move(address));
 }
 
 void EtcdRelay::OnPeer(Socket peer) { Join(Socket::Connect(member_), std::move(peer)); }
@@ -84,6 +66,7 @@ void EtcdRelay::ReadRequest(const std::shared_ptr<Caller>& caller) {
   if (!caller->request.ends_with("\r\n\r\n"))
     return caller->readiness.value().WhenReadable([this, caller] { ReadRequest(caller); });
   caller->readiness.reset();
+  const std::scoped_lock lock(peers_mutex_);
   for (const std::string& peer : peers_) {
     if (caller->request.starts_with("CONNECT " + peer + " ")) Dial(caller, ParseAddress(peer));
   }

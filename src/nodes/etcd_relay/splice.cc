@@ -1,4 +1,4 @@
-#include "admin/host/splice.h"
+#include "nodes/etcd_relay/splice.h"
 
 namespace paceline {
 

@@ -1,0 +1,1 @@
+paceline_library(etcd_relay paceline_config paceline_net)
