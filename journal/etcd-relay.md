@@ -20,6 +20,7 @@ Only the last was built.
 | **A relay at both ends** | Etcd honours `HTTPS_PROXY`, so its dials can pass through the host as well |
 
 The relay has one rule: a connection whose other machine is silent for 2.5 s ends. It holds no keys, and nothing changes on the wire. `LinkWatch` and its restarts are gone.
+It was first a thread of the host, and [now has a process of its own](bugs/paused_hosts_stop_healthy_etcd.md).
 
 We had turned a relay down before, for its hops. A lone worker's median acknowledgement took 5.7, 5.3 and 5.7 ms before, and 6.5, 6.6 and 5.6 ms with it. Those runs were in turn, at a load average over 300, and the builds differ in other ways too.
 
