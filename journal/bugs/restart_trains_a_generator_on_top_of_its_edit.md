@@ -1,5 +1,15 @@
-# A restart trains a generator on top of its edit
+# A restart trained a generator on top of its edit
 
-**Open.** Passing over such a loop [lost data](restart_never_trains_the_rest_of_a_shared_iterator.md), so that part of the fix was undone. Give `steps()` the loader itself, or save a cursor.
+**Found by** its authors, who had noted it as a limit.
 
-**Test.** The script of this name.
+**Cause.** A stream may leave batches to a later loop, and may come in another order, so a restart passed over none of it.
+
+**Fix.** In `epochs()`, a worker takes a digest of each batch of a stream, and records them as it comes to a named edit. A restart draws batches and leaves them out while they match. From the first that differs, it trains.
+
+**A wrong guess.** We first ended each loop where the earlier launch had left it. But that may have been for an error, with a second try that the restart lacks, and the later slices would shift. So only the last loop before an edit ends early.
+
+**Cost.** A digest for each batch, and about 21 bytes for each in the job's records.
+
+**Left.** Batches that differ, or that hold other objects, [are trained again](kill_amid_own_batches_trains_them_again.md).
+
+**Test.** The script of this name in tests/bugs, `test_state_own_loops.py` and `test_loop_digests.py`.

@@ -53,6 +53,9 @@ class Account:
     def waiting(self) -> list[Entry]:
         return [it for it in self._entries if it.step is None]
 
+    def unpushed(self) -> list[Entry]:
+        return [it for it in self._entries if it.step is None or it.step.ticket is None]
+
     def in_step(self, step: Step) -> list[Entry]:
         return [it for it in self._entries if it.step is step]
 
@@ -120,6 +123,10 @@ class Account:
             entry.acknowledge_drop()
         self._entries, self._fresh = [it for it in self._entries if it.step is not None], []
 
+    def leave_out(self, entry: Entry) -> None:
+        entry.acknowledge_drop()
+        self._entries.remove(entry)
+
     def _strike_off(self, step: Step) -> None:
         entries = self.in_step(step)
         for entry in entries:
@@ -132,8 +139,7 @@ class Account:
             self.changed_below = max(self.changed_below, entry.number + 1)
 
     def _give_up(self, entry: Entry) -> None:
-        entry.acknowledge_drop()
-        self._entries.remove(entry)
+        self.leave_out(entry)
         raise StepDropped(
             "a batch was not saved, and cannot come again, since it holds an iterator that the "
             "loop has had. Give that part as a list. If the loop goes on, it is without that batch"

@@ -7,7 +7,6 @@ Promise: A1 (docs/pytorch.md, first lines): one process's result "through kills"
 Cause: python/paceline/torch/loop/sizes.py:begins_afresh cannot tell whether a generator leaves
   batches to a later loop, which would be lost if the restart passed over this one.
 """
-# Open: wrong answer.
 
 import os
 import signal

@@ -7,6 +7,7 @@ from itertools import islice
 import pytest
 import state_support
 import torch
+from torch.utils.data import Subset, SubsetRandomSampler
 
 import paceline
 import paceline.torch as pt
@@ -117,14 +118,22 @@ class Slices(torch.utils.data.IterableDataset):
 SLICES = {
     "islice": lambda it: islice(it, 2),
     "break": lambda it: it,
+    "in hand": lambda it: it,
     "iterable": Slices,
     "loader": lambda it: torch.utils.data.DataLoader(Slices(it)),
     "sampler": lambda it: torch.utils.data.DataLoader(range(6), sampler=Slices(it)),
+    "list": lambda it: list(islice(it, 2)),
+    "tensor": lambda it: torch.tensor(list(islice(it, 2))),
+    "subset": lambda it: torch.utils.data.DataLoader(Subset(range(6), list(islice(it, 2)))),
+    "chosen": lambda it: torch.utils.data.DataLoader(
+        range(6), sampler=SubsetRandomSampler(list(islice(it, 2)))
+    ),
 }
 
 
+@pytest.mark.parametrize("later", [range(5, -1, -1), [0, 1, 2, 5, 4, 3], range(6)], ids=str)
 @pytest.mark.parametrize("how", SLICES)
-def test_a_restart_trains_all_of_an_iterator_that_its_loops_share(job, how):
+def test_a_restart_trains_all_of_an_iterator_that_its_loops_share(job, how, later):
     def run(order, parts):
         model, items = torch.nn.ParameterList([torch.zeros(6)]), iter(order)
         with suppress(CrashError), paceline.connect(job, "w") as worker:
@@ -132,6 +141,8 @@ def test_a_restart_trains_all_of_an_iterator_that_its_loops_share(job, how):
             for _ in optimizer.epochs("run", 1):
                 for part in range(parts):
                     for count, item in enumerate(optimizer.steps(SLICES[how](items)), 1):
+                        if (how, count) == ("in hand", 3):
+                            break
                         (-model[0][item]).backward()
                         optimizer.step()
                         if (how, count) == ("break", 2):
@@ -141,5 +152,50 @@ def test_a_restart_trains_all_of_an_iterator_that_its_loops_share(job, how):
                 raise CrashError
 
     run(range(6), 2)
-    run(reversed(range(6)), 3)  # As after another shuffle.
-    assert paceline.observe(job).read({"0": None})["0"].min() == 1
+    run(later, 3)
+    counts = paceline.observe(job).read({"0": None})["0"]
+    assert counts.min() == 1
+    assert counts.max() == 1 or later != range(6)
+
+
+def test_a_restart_knows_the_same_rows_in_other_batches(job):
+    for order in torch.arange(12), torch.arange(12).roll(1):
+        with state_support.launch(job) as (model, optimizer):
+            for _ in optimizer.epochs("run", 1):
+                state_support.train(model, optimizer, order.split(5))
+                with optimizer.editing("decay"):
+                    state_support.halve(model)
+                raise state_support.Crash
+    assert state_support.in_job(job) == [0.5] * 12
+
+
+def test_a_restart_misses_nothing_for_lack_of_a_loops_second_try(job):
+    for crash_at in 1, None:
+        with state_support.launch(job) as (model, optimizer):
+            for _ in optimizer.epochs("run", 1):
+                batches = iter(state_support.share_of(0, 1))
+                part = islice(batches, 3)
+                try:
+                    state_support.train(model, optimizer, part, crash_at)
+                except state_support.Crash:
+                    state_support.train(model, optimizer, part)
+                with optimizer.editing("mark"):
+                    model.mark.data.add_(1)
+                if crash_at:
+                    raise state_support.Crash
+                state_support.train(model, optimizer, islice(batches, 3))
+    assert min(state_support.in_job(job)) == 1
+
+
+def test_restarted_ranks_pass_over_their_streams(job):
+    def script(model, optimizer, rank, parts):
+        for _ in optimizer.epochs("run", 1):
+            for part in range(parts):
+                state_support.train(model, optimizer, iter(state_support.share_of(rank)))
+                with optimizer.editing(f"decay {part}"):
+                    state_support.halve(model)
+            break
+
+    for parts in 2, 3:
+        state_support.on_ranks(job, partial(script, parts=parts), workers=2)
+    assert state_support.in_job(job, "steps") == [9]

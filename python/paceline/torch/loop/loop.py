@@ -16,7 +16,10 @@ class Loop(Iterator[Any]):
         self._rig, self.source, self.schedule = rig, source, schedule
         self._refuse_collectives = watch_collectives(source.name, lambda: source.has_repeated)
         self._step: OpenStep | None = None
-        self._has_run_out = source.begins_afresh and rig.course.is_loop_done(source.timeout)
+        self._recall = source.recall() if rig.course.may_pass_over() else None
+        self._has_run_out = False
+        if self._recall and (earlier := rig.course.earlier_batches(source.timeout)) is not None:
+            self._has_run_out = self._recall.pass_over(earlier)
         self.is_finished = self.is_closed = False
         self.has_lost_a_step = False  # It was left amid a group, right after a step().
         self.handed_out = 0  # Less those that Lightning's epoch was lengthened by.
@@ -57,6 +60,9 @@ class Loop(Iterator[Any]):
             try:
                 self._give_back()
                 self._rig.scaler.reset()
+                if self._recall is not None:
+                    is_whole = self._has_run_out and not self._rig.worker.stopped
+                    self._rig.course.describe_batches(self._recall.had(is_whole))
             finally:
                 self.schedule.close()
                 self._rig.course.note_loop_closed()

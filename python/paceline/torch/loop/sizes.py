@@ -35,7 +35,7 @@ def length_of(batches: Any) -> int | None:
 
 def begins_afresh(batches: Any) -> bool:
     """Whether each loop is known to get all of them, and so leaves none to a later loop."""
-    if _is_bar(batches):
+    if is_bar(batches):
         return begins_afresh(batches.iterable)
     iterate = getattr(type(batches), "__iter__", None)
     if iterate is DataLoader.__iter__:
@@ -76,7 +76,7 @@ class CountedLoader:
         return getattr(self._batches(), name)
 
     def __iter__(self) -> Iterator[Pair]:
-        if _is_bar(batches := self._batches()):
+        if is_bar(batches := self._batches()):
             return _through(batches)
         loader = copy.copy(batches)
         loader.collate_fn = partial(_collated, loader.collate_fn)
@@ -91,13 +91,13 @@ _counted: "weakref.WeakKeyDictionary[Any, CountedLoader]" = weakref.WeakKeyDicti
 
 def _makes_batches(batches: Any) -> bool:
     """Any other wrapper, or a subclass's own __iter__, may split batches or join them."""
-    if _is_bar(batches):
+    if is_bar(batches):
         return _makes_batches(batches.iterable)
     is_loader = getattr(type(batches), "__iter__", None) is DataLoader.__iter__
     return is_loader and batches.batch_sampler is not None and not sampler_role(batches)
 
 
-def _is_bar(batches: Any) -> bool:
+def is_bar(batches: Any) -> bool:
     return "tqdm" in sys.modules and isinstance(batches, sys.modules["tqdm"].tqdm)
 
 

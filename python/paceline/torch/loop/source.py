@@ -14,7 +14,8 @@ from paceline._errors import InvalidArgument
 from paceline._loader_feed import sampler_role
 from paceline._table import Queries
 from paceline.torch.loop.foresight import Foresight
-from paceline.torch.loop.sizes import Sized, begins_afresh, length_of, with_sizes
+from paceline.torch.loop.recall import Recall
+from paceline.torch.loop.sizes import Sized, length_of, with_sizes
 from paceline.torch.tables.devices import arrays_on_host
 
 Prefetch = Callable[[Any], Mapping[str, Tensor]] | bool | None
@@ -72,7 +73,6 @@ class Source:
         self._pass = pass_in(plan.batches)
         self.name = None if self._pass is None else self._pass.name
         self.is_over_files = isinstance(self._pass, paceline.FilePass)
-        self.begins_afresh = self._pass is None and begins_afresh(plan.batches)
         self._length = plan.limit or length_of(plan.batches)
         sized = None if self._pass else with_sizes(plan.batches)
         self._sized = sized
@@ -129,6 +129,10 @@ class Source:
         if shared.drop_last:
             examples -= examples % shared.batch
         return float(examples / shared.batch / self.per_step)
+
+    def recall(self) -> Recall:
+        assert isinstance(self._loop, BatchLoop)
+        return Recall(self._plan.batches, self._loop)
 
     def await_steps(self) -> None:
         assert isinstance(self._loop, BatchLoop)

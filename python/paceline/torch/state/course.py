@@ -171,12 +171,18 @@ class Course:
                 self._progress.begin_loop(data, workers)
                 self._editor.count_from(data)
 
-    def is_loop_done(self, timeout: float | None) -> bool:
-        """Whether a restart passes over the one that has begun, which has no pass or cursor."""
-        if self._epochs is None or self._progress.is_resumable:
-            return False
+    def may_pass_over(self) -> bool:
+        """Whether the loop that has begun is in an epoch, and has no pass or cursor."""
+        return self._epochs is not None and not self._progress.is_resumable
+
+    def earlier_batches(self, timeout: float | None) -> dict[str, Any] | None:
+        """What an earlier launch has trained in that loop, if an edit has followed."""
         with self._records.within(timeout):
-            return self._epochs.is_loop_done()
+            return None if self._epochs is None else self._epochs.earlier_batches()
+
+    def describe_batches(self, batches: dict[str, Any]) -> None:
+        if self._epochs is not None:
+            self._epochs.own_loops.describe(batches)
 
     def note_own_batches(self, batches: int, workers: int, timeout: float | None) -> None:
         """A loop over them has run out, after so many."""

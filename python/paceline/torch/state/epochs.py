@@ -4,6 +4,7 @@ import itertools
 import logging
 import math
 from collections.abc import Callable, Iterator
+from typing import Any
 
 from paceline._conditions import Atom
 from paceline._errors import InvalidArgument
@@ -167,9 +168,10 @@ class Epochs:
         self._loops, self._at_loop = self._loops + 1, self._state.own_values()
         self.own_loops.come_to(self.epoch, self._loops)
 
-    def is_loop_done(self) -> bool:
+    def earlier_batches(self) -> dict[str, Any] | None:
         """Of one over own batches. An edit that the job has stands for all that came before it."""
-        return any(at >= self._loops for at in self._due.values()) and self.own_loops.recall()
+        is_before_edit = any(at >= self._loops for at in self._due.values())
+        return self.own_loops.recall() if is_before_edit else None
 
     def note_loop_closed(self) -> None:
         self._has_other_rates = False

@@ -1,5 +1,8 @@
 """How many of its own batches each rank has had in an epoch's loops."""
 
+from typing import Any
+
+from paceline._conditions import Condition
 from paceline.torch.state.rank import owner_of
 from paceline.torch.state.records import Records
 
@@ -12,27 +15,41 @@ class OwnLoops:
         self._before_edit = f"loops of {owner_of(records, rank)} before an edit in epochs {epochs}"
         self._epoch = self._loop = 0
         self._trained: set[int] = set()  # The numbers of this epoch's that have had a gradient.
+        self._unrecorded: dict[str, Any] = {}  # Their batches, since the last edit that it made.
 
     def come_to(self, epoch: int, loop: int) -> None:
-        self._trained = self._trained if epoch == self._epoch else set()
+        if epoch != self._epoch:
+            self._trained, self._unrecorded = set(), {}
         self._epoch, self._loop = epoch, loop
 
     def note_gradient(self) -> None:
         self._trained.add(self._loop)
 
+    def describe(self, batches: dict[str, Any]) -> None:
+        """Those of the latest loop, for a restart to know them by."""
+        if self._loop not in self._trained:
+            return
+        for each in self._unrecorded.values():
+            if each.get("was_left"):  # This may be its second try, which a restart would lack.
+                each.update(batches=[], was_left=False)
+        self._unrecorded[self._batches_record()] = batches
+
     def note_edit(self) -> None:
         """This worker has come to one that the job has yet to make."""
         if self._trained:
             loops = {"epoch": self._epoch, "loops": sorted(self._trained)}
-            self._records.put(self._before_edit, loops)
+            records, values = self._records, {self._before_edit: loops, **self._unrecorded}
+            atoms = [atom for it in values.items() for atom in records.atoms(*it)]
+            records.assign(atoms, Condition(records.since, written=list(values)))
+            self._unrecorded = {}
 
-    def recall(self) -> bool:
-        """Whether an earlier launch has trained in this loop, and has then come to an edit."""
+    def recall(self) -> dict[str, Any] | None:
+        """The batches, if an earlier launch has trained in this loop and then come to an edit."""
         found = self._records.get(self._before_edit)
-        if found and found["epoch"] == self._epoch and self._loop in found["loops"]:
-            self.note_gradient()
-            return True
-        return False
+        if not (found and found["epoch"] == self._epoch and self._loop in found["loops"]):
+            return None
+        self.note_gradient()
+        return self._records.get(self._batches_record()) or {}
 
     def note_end(self, batches: int, workers: int) -> None:
         """Of a loop that has trained, and has run out."""
@@ -48,3 +65,6 @@ class OwnLoops:
 
     def _record(self, rank: int) -> str:
         return f"loop {self._loop} of rank {rank} in epochs {self._epochs}"
+
+    def _batches_record(self) -> str:
+        return f"batches {self._loop} in {self._before_edit}"

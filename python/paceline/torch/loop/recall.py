@@ -1,0 +1,45 @@
+"""A restart passes over its own batches that an edit has followed, if it knows them again."""
+
+from typing import Any
+
+from paceline._batch_loop import BatchLoop
+from paceline.torch.loop import digests
+from paceline.torch.loop.sizes import begins_afresh
+
+_MOST_BATCHES = 2**20  # Of a stream's loop. Later ones are trained again.
+
+
+class Recall:
+    """Other batches may be ones that the earlier launch had left to a later loop."""
+
+    def __init__(self, batches: Any, loop: BatchLoop) -> None:
+        self._loop, self._is_stream = loop, not begins_afresh(batches)
+        self._whole = None if self._is_stream else digests.of_source(batches)
+        self._passed: list[int] = []
+        self._drawn: dict[int, int | None] = {}  # By their numbers in the stream.
+        if self._is_stream:
+            loop.before_hand_out = self._note
+
+    def pass_over(self, earlier: dict[str, Any]) -> bool:
+        """`earlier` is what had() gave, if the job has that. True if the loop is to end at once."""
+        if not self._is_stream:
+            return not earlier or (self._whole is not None and earlier.get("whole") == self._whole)
+        for digest in earlier.get("batches", ()):
+            if digest is None or not self._loop.pass_over(digests.of_batch, digest):
+                return False
+            self._passed.append(digest)
+        return bool(earlier.get("was_left"))
+
+    def had(self, has_run_out: bool) -> dict[str, Any]:
+        """As the loop closes."""
+        if not self._is_stream:
+            return {"whole": self._whole}
+        self._loop.before_hand_out = None
+        left = self._loop.unpushed_numbers()
+        batches = [*self._passed, *(it for at, it in sorted(self._drawn.items()) if at not in left)]
+        was_left = not has_run_out and len(self._drawn) < _MOST_BATCHES
+        return {"batches": batches, "was_left": was_left}
+
+    def _note(self, number: int, batch: Any) -> None:
+        if len(self._drawn) < _MOST_BATCHES:
+            self._drawn[number] = digests.of_batch(batch)

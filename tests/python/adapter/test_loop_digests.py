@@ -1,0 +1,40 @@
+"""A digest tells other data, or says that it cannot. No batch makes it fail."""
+
+import dataclasses
+from collections import UserDict, deque
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+
+from paceline.torch.loop import digests
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning", "ignore::UserWarning")
+Record = dataclasses.make_dataclass("Record", ["value"])
+TYPES = [torch.bool, torch.bfloat16, torch.float32, torch.float64, torch.complex128, torch.uint8]
+KINDS = [
+    *(lambda it, kind=kind: (torch.eye(3, 100) * it).to(kind).T for kind in TYPES),
+    *(lambda it, kind=kind: np.array([[it, 5]]).astype(kind).T for kind in "?efDUO"),
+    lambda it: torch.eye(1000)[None, 1] * it,
+    lambda it: torch.tensor([[it, 1 - it]]),
+    lambda it: torch.tensor(float(it), requires_grad=True),
+    lambda it: {"a": (np.int32(it), None, torch.zeros(0, 2), torch.zeros(2, 0), np.zeros((2, 0)))},
+    lambda it: UserDict(a=deque([Record(Path(str(it))), "\udc80", np.zeros(0)])),
+    lambda it: np.array([it], "datetime64[s]"),
+    lambda it: range(it, 10**15),
+]
+
+
+@pytest.mark.parametrize("make", KINDS)
+def test_it_tells_other_data(make):
+    assert digests.of_batch(make(0)) == digests.of_batch(make(0)) != digests.of_batch(make(1))
+
+
+def test_it_knows_nothing_of_other_objects():
+    circle, parts = [], [torch.ones(1), torch.ones(2)]
+    circle.append(circle)
+    nested = [torch.nested.nested_tensor(parts, layout=it) for it in (torch.strided, torch.jagged)]
+    tensors = [torch.eye(2).to_sparse(), torch.eye(2).to_sparse_csr(), torch.eye(2, device="meta")]
+    for value in object(), iter([1]), circle, *tensors, *nested:
+        assert digests.of_batch([1, value]) is None
