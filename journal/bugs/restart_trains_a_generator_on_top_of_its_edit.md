@@ -6,8 +6,6 @@
 
 **Fix.** In `epochs()`, a worker takes a digest of each batch of a stream, and records them as it comes to a named edit. A restart draws batches and leaves them out while they match. From the first that differs, it trains.
 
-**A wrong guess.** We first ended each loop where the earlier launch had left it. But that may have been for an error, with a second try that the restart lacks, and the later slices would shift. So only the last loop before an edit ends early.
-
 **Cost.** A digest for each batch, and about 21 bytes for each in the job's records.
 
 **Left.** Batches that differ, or that hold other objects, [are trained again](kill_amid_own_batches_trains_them_again.md).

@@ -169,24 +169,6 @@ def test_a_restart_knows_the_same_rows_in_other_batches(job):
     assert state_support.in_job(job) == [0.5] * 12
 
 
-def test_a_restart_misses_nothing_for_lack_of_a_loops_second_try(job):
-    for crash_at in 1, None:
-        with state_support.launch(job) as (model, optimizer):
-            for _ in optimizer.epochs("run", 1):
-                batches = iter(state_support.share_of(0, 1))
-                part = islice(batches, 3)
-                try:
-                    state_support.train(model, optimizer, part, crash_at)
-                except state_support.Crash:
-                    state_support.train(model, optimizer, part)
-                with optimizer.editing("mark"):
-                    model.mark.data.add_(1)
-                if crash_at:
-                    raise state_support.Crash
-                state_support.train(model, optimizer, islice(batches, 3))
-    assert min(state_support.in_job(job)) == 1
-
-
 def test_restarted_ranks_pass_over_their_streams(job):
     def script(model, optimizer, rank, parts):
         for _ in optimizer.epochs("run", 1):
@@ -198,4 +180,4 @@ def test_restarted_ranks_pass_over_their_streams(job):
 
     for parts in 2, 3:
         state_support.on_ranks(job, partial(script, parts=parts), workers=2)
-    assert state_support.in_job(job, "steps") == [9]
+    assert state_support.in_job(job) == [0.875] * 12

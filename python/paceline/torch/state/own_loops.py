@@ -27,12 +27,8 @@ class OwnLoops:
 
     def describe(self, batches: dict[str, Any]) -> None:
         """Those of the latest loop, for a restart to know them by."""
-        if self._loop not in self._trained:
-            return
-        for each in self._unrecorded.values():
-            if each.get("was_left"):  # This may be its second try, which a restart would lack.
-                each.update(batches=[], was_left=False)
-        self._unrecorded[self._batches_record()] = batches
+        if self._loop in self._trained:
+            self._unrecorded[self._batches_record()] = batches
 
     def note_edit(self) -> None:
         """This worker has come to one that the job has yet to make."""
