@@ -3,7 +3,6 @@
 **Open.** It was found while fixing [the early stop](k18_restart_stops_early_on_the_newest_weights.md), and has the same cause.
 
 Outside `epochs()`, a restart validates the newest weights after each pass that it skips. If it comes as far as the job has, the job cannot tell its verdicts from right ones: its best model, and its count of bad epochs.
-Nor is its early stop refused if the run was killed between two passes and had no `with` block, since such a run may have ended there.
 
 **Considered.** Showing the old weights needs a copy of the model for each pass. Refusing any use of the model after a skipped pass would refuse each restart of a script that only prints its loss.
 

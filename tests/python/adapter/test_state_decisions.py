@@ -68,6 +68,18 @@ def test_a_run_ends_with_a_launch_that_has_only_its_last_pass(job):
     assert in_job(job) == [2] * ROWS
 
 
+@pytest.mark.parametrize("trains", [False, True])
+def test_a_scoring_loop_does_not_let_a_restart_end(job, trains):
+    run(job, range(2), crash_in=1)
+    refused = pytest.raises(paceline.InvalidArgument, match="stopped after pass 'epoch 0'")
+    with nullcontext() if trains else refused, launch(job) as (model, optimizer):
+        train(model, optimizer, items("epoch 0"))
+        for _ in optimizer.steps(range(2)):
+            optimizer.skip()
+        if trains:
+            train(model, optimizer, [[0]])
+
+
 def test_a_restart_cannot_stop_the_job_after_a_pass_that_it_has_skipped(job):
     run(job, range(2), crash_in=1)
     with launch(job) as (model, optimizer):

@@ -144,7 +144,7 @@ class Course:
         if self._mirror.is_editing:
             raise InvalidArgument("a loop cannot begin within editing(): end that block first")
         data = Data(pass_name, over_files)
-        self._skipped.begin_loop()
+        self._skipped.begin_loop(may_only_score=pass_name is None)
         if pass_name is not None:
             self.resume.begin_pass(pass_name)
         if not (is_new := not self._progress.is_taken_up(data)):
@@ -227,6 +227,7 @@ class Course:
             self._epochs.require_edits_before_loop()
         if not self._progress.has_gradient:
             self._editor.before_training()
+            self._skipped.go_on()
         self._progress.note_gradient()
         if self._epochs is not None:
             self._epochs.require_same_rates()

@@ -30,9 +30,13 @@ class SkippedPasses:
         self._handled = sys.exc_info()[1]  # The whole launch may run in an `except` clause.
         _unsaved.watch(self)
 
-    def begin_loop(self) -> None:
-        self._refusal.drop()
+    def begin_loop(self, may_only_score: bool = False) -> None:
         self._is_in_pass = False
+        if not may_only_score:
+            self.go_on()
+
+    def go_on(self) -> None:
+        self._refusal.drop()
 
     def begin_pass(self, name: str) -> None:
         found, self._is_in_pass = self._records.get(_RUN), True
