@@ -1,9 +1,9 @@
-# A hung rank holds a barrier after a stop
+# A hung rank held a barrier after a stop
 
-Found by an independent test of the fixes. It had been declared dead between two steps in lockstep. It is open, and 0.8.0 has it too.
+Found by an independent test of the fixes. It had been declared dead between two steps in lockstep. Release 0.8.0 has this too.
 
-**Cause.** The stop changes its activity, which both it and the usher take for a sign that its code has gone on.
+**Cause.** The stop changed its activity, which both it and the usher take for a sign that its code has gone on.
 
-**Tried.** Ignoring that change in the usher alone did nothing. Ignoring it in the client too would give up a slow rank whose loop the stop has ended, so the client must first tell whether its code has heard of the stop.
+**Fix.** A stop shows in a dead worker's activity only once its own code has asked for a step, read `stopped` or called `stop_job()`. Ignoring the change in the usher alone did nothing.
 
 **Test.** `tests/bugs/37-barriers-and-stops/hung_rank_holds_a_barrier_after_a_stop.py`.

@@ -197,7 +197,10 @@ void Worker::stop_job(Timeout timeout) {
   });
   command.set_author(name());
   state_->driver.Run("to stop the job", std::move(command), DeadlineAfter(timeout));
-  state_->driver.With([&](Session&) { state_->unfinished_stop.reset(); });
+  state_->driver.With([&](Session& session) {
+    state_->unfinished_stop.reset();
+    session.membership().stops().Heed();
+  });
 }
 
 bool Worker::came_late() const {
@@ -235,7 +238,10 @@ Position Worker::position() const {
 }
 
 bool Worker::stopped() const {
-  return state_->driver.With([](Session& session) { return session.membership().stopped(); });
+  return state_->driver.With([](Session& session) {
+    session.membership().stops().Heed();
+    return session.membership().stopped();
+  });
 }
 
 void Worker::clear_stop() {

@@ -12,7 +12,6 @@ Cause: Membership::Activity reports PAUSED for a stopped rank that has paused be
   even if the only waiter is stopped too, and just wants its last step saved.
 """
 
-# Open: stall.
 import threading
 from concurrent.futures import ThreadPoolExecutor
 

@@ -4,7 +4,6 @@
 Promise: docs/python.md: a barrier does not wait for a worker that hangs
 """
 
-# Open: hang.
 import paceline
 
 from verdict import CONTROL, conclude

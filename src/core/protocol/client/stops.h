@@ -20,9 +20,15 @@ class Stops {
 
   void OnFirstJoin(MemberId member) { first_member_ = member; }
   // The worker has asked for a step, whether or not it gets one.
-  void OnLoop() { has_looped_ = true; }
+  void OnLoop() {
+    has_looped_ = true;
+    Heed();
+  }
+  // From now on, the stops so far show in the worker's activity.
+  void Heed() { heeded_ = Latest(); }
 
   bool stopped() const { return Latest() > cleared_; }
+  bool heeds_stop() const { return heeded_ > cleared_; }
   uint64_t cleared() const { return cleared_; }
   // That includes a stop of its own that has timed out, and has yet to take effect.
   void Clear() {
@@ -50,6 +56,7 @@ class Stops {
   const JobView& job_;
   const CommandQueue& commands_;
   MemberId first_member_ = 0;
+  uint64_t heeded_ = 0;
   uint64_t cleared_ = 0;
   // Since it connected, or last cleared a stop.
   bool has_looped_ = false;
