@@ -53,7 +53,7 @@ void DeclareTable(Driver& driver, const TableRows& start, Deadline deadline,
     upload = SplitUpload({&start, 1}, driver.config().shards);
   }
   // The table that this client knows may have been dropped since its last view.
-  if (driver.FindTable(TableIdOf(spec.name())) != nullptr) driver.Barrier(deadline);
+  if (driver.FindTable(TableIdOf(spec.name())) != nullptr) driver.TryBarrier(deadline);
   const pb::TableSpec* known = driver.FindTable(TableIdOf(spec.name()));
   if (known != nullptr && google::protobuf::util::MessageDifferencer::Equivalent(*known, spec))
     return;
@@ -102,7 +102,8 @@ Version TableEpoch(Driver& driver) {
 }
 
 Table LookUpTable(Driver& driver, std::string_view name, Deadline deadline) {
-  driver.Barrier(deadline);
+  const bool is_known = driver.FindTable(TableIdOf(name)) != nullptr;
+  is_known ? driver.TryBarrier(deadline) : driver.Barrier(deadline);
   AwaitWhole(driver, name, deadline);
   const pb::TableSpec* spec = driver.FindTable(TableIdOf(name));
   if (spec == nullptr) ThrowUnknown(name);

@@ -25,8 +25,8 @@ const pb::TableRecord& RecordOf(const Session& session, std::string_view name);
 std::optional<KnownTable> FindKnownTable(Driver& driver, std::string_view name);
 Version TableEpoch(Driver& driver);
 
-// These throw InvalidArgument if the job has no such table. The first asks the job, and waits while
-// the table is loaded.
+// These throw InvalidArgument if the job has no such table. The first asks the job, but needs no
+// answer for a table that it knows. It waits while the table is loaded.
 Table LookUpTable(Driver& driver, std::string_view name, Deadline deadline);
 const pb::TableSpec& SpecOf(Driver& driver, const Table& table);
 double RateOf(Driver& driver, const Table& table, Clock clock);

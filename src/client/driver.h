@@ -60,6 +60,10 @@ class Driver final : private NetworkHost<> {
   // At the deadline it throws Unavailable, and `what` completes "timed out waiting ...".
   void Await(std::string_view what, Deadline deadline, const std::function<bool(Session&)>& ready,
              bool needs_history = true);
+  // For what the caller can do without. It gives up at the deadline, after `patience`, or as soon
+  // as no coordinator can be reached, and then returns false.
+  bool AwaitIfUp(std::string_view what, Deadline deadline, Duration patience,
+                 const std::function<bool(Session&)>& ready);
   // What a wait that timed out now would blame.
   std::string Obstacle();
 
@@ -76,6 +80,8 @@ class Driver final : private NetworkHost<> {
   // Learns a view and a catalog that hold all that has been acknowledged.
   // It also waits until `witness`, if that session is still there, knows what this one does.
   void Barrier(Deadline deadline, Peer witness = 0);
+  // Likewise, unless the job is down or does not answer soon.
+  void TryBarrier(Deadline deadline);
 
   // Sends `request` to every node, again and again, until `enough` accepts the latest status or
   // image piece from each node that has answered. One thread at a time may ask.
@@ -126,6 +132,7 @@ class Driver final : private NetworkHost<> {
   void Block(std::string_view what, Deadline deadline, Waiter& waiter,
              std::unique_lock<std::mutex>& lock);
   void ThrowIfTurnedAway() const;
+  std::optional<Failure> FailureOfAllCoordinators() const;
   std::string ObstacleUnderLock() const;
 
   const SessionConfig config_;
