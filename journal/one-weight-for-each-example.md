@@ -15,7 +15,7 @@ Five bugs came from that. Its formula stays in `ledger/former_fleet.cc`, for sto
 | Who trains? | A live or parked worker, unless all of its steps were empty or weightless. It stops counting `start_timeout` after it was parked, or after its last step with weight once four clocks have passed too |
 | What is a usual batch? | The median of its last 16, or their mean if that is more. A size above all of them counts at once. A lone worker's batch is a whole clock, whatever its size |
 | Where does a new name begin? | At the run's first turn, within `start_timeout` of the run's first join. Later, at the first turn that nobody has taken |
-| When does a run begin? | With a join while nobody trains, unless the last run is still that young and the joiner belongs to it. It belongs if it resumes, or if its name is new and differs from a member's only in its digits |
+| When does a run begin? | With a join while nobody trains, unless the last run is still that young and the joiner belongs to it. It belongs if it resumes, or if its name is new and differs from a member's only in its digits. Also with the death of the last run's last worker, if those that train are all strangers that joined after its last step |
 | Who resumes at its own turn? | A name that died, left a cursor, or returns while its run goes on |
 | And in a pass? | The others take over a laggard's items, so its turn follows its clock. All leave the pass at one turn |
 

@@ -76,7 +76,7 @@ def train(job, move=lambda: None, rebuild_shard=lambda: None):
         story.train(worker, [12])
         run(job, "mode", "async")
         story.train(worker, [13, 14])
-        story.train_pass(worker, "half", steps=3)
+        story.train_pass(worker, "half", steps=3, fingerprint=story.half_mark(job))
     run(job, "set", "stuck_timeout=45")
     with paceline.connect(job, name="w") as worker:
         run(job, "mode", 2)
@@ -125,6 +125,7 @@ def main(archive):
     stored = Path("stored")
     stored.mkdir()
     training.write_files(Path("files"))
+    Path("files/fingerprint").write_text("forty items")
     unstopped = go_on_unstopped("unstopped")
     expected = {}
     for job, record in {"disk": record_disk, "memory": record_memory}.items():

@@ -84,6 +84,12 @@ def train_pass(worker, name, steps=None, fingerprint=None):
     return trained
 
 
+def half_mark(job):
+    """The fingerprint of the pass "half". Up to 0.8.0 it was stored with none."""
+    file = Path(job).parent / "files/fingerprint"
+    return file.read_text() if file.exists() else None
+
+
 def weights(job):
     queries = {"expiring": np.arange(60), "seen": np.arange(PASS_ITEMS)}
     for name in [*TABLES, "given"]:
@@ -108,7 +114,7 @@ def go_on(job):
         train(worker, range(40, 46))
         results["weights"] = weights(job)
         results["finished pass"] = train_pass(worker, "finished", fingerprint="stored with none")
-        results["half pass"] = sorted(train_pass(worker, "half"))
+        results["half pass"] = sorted(train_pass(worker, "half", fingerprint=half_mark(job)))
     after = status(job)
     results["seen"] = weights(job)["seen"]
     results["bound"] = after["bound"]

@@ -34,6 +34,7 @@ TRAININGS = {
     "jobs-7.tar.xz": format3,
     "jobs-8.tar.xz": format3,
     "jobs-8-released.tar.xz": format3,
+    "jobs-9.tar.xz": format3,
 }
 
 
