@@ -4,7 +4,6 @@ The control rolls back to this job's own checkpoint.
 
 Promise: docs/checkpoints.md (Rolling back): a list goes back to the batch after its last step there
 """
-# Open: wrong answer.
 
 import paceline
 

@@ -28,8 +28,8 @@ pb::WorkerRecord PositionOf(const pb::WorkerRecord& worker) {
   return position;
 }
 
-// Shares go back to their passes, and only names that can be resumed stay. After a rollback those
-// include any whose process may still be in its loop.
+// Shares go back to their passes, and only names that can be resumed stay. Those include any whose
+// process may still be in its loop: its job may be rolled back to a checkpoint of this one's too.
 void EndMemberships(pb::LedgerState& saved, bool is_rollback) {
   std::map<std::string_view, pb::PassRecord*> passes;
   for (pb::PassRecord& pass : *saved.mutable_passes()) passes[pass.name()] = &pass;
@@ -39,11 +39,20 @@ void EndMemberships(pb::LedgerState& saved, bool is_rollback) {
       ReturnShare(*pass->second, *worker.mutable_share());
     }
     const bool may_loop = worker.trained_below() > 0 && !IsPasserBy(worker);
-    if ((worker.has_cursor() && !worker.default_name()) || (is_rollback && may_loop)) {
+    if (worker.default_name() && !is_rollback) worker.clear_cursor();
+    if ((worker.has_cursor() && !worker.default_name()) || may_loop) {
       *resumable.Add() = PositionOf(worker);
     }
   }
   *saved.mutable_workers() = std::move(resumable);
+}
+
+// Returns how many names have one. A restored ledger takes no others, so those must be archived.
+int PutCursorsLast(pb::LedgerState& saved) {
+  auto& workers = *saved.mutable_workers();
+  const auto lacks_cursor = [](const pb::WorkerRecord& worker) { return !worker.has_cursor(); };
+  const auto first = std::stable_partition(workers.begin(), workers.end(), lacks_cursor);
+  return static_cast<int>(workers.end() - first);
 }
 
 // Returns how many it moved.
@@ -144,7 +153,7 @@ RestoreScript::RestoreScript(Source source, Target target)
   saved.clear_ended_members();
   EndMemberships(saved, target_.replace);
   // A rollback keeps the job's own records of workers, which tell each what became of its steps.
-  const int workers_kept = target_.replace ? 0 : kRecordsInCommand;
+  const int workers_kept = target_.replace ? 0 : std::min(PutCursorsLast(saved), kRecordsInCommand);
   saved.set_archived_workers(saved.archived_workers() +
                              MoveOldest(*saved.mutable_workers(), workers_kept, overflow_));
   saved.set_archived_passes(saved.archived_passes() +
