@@ -1,0 +1,37 @@
+"""Weights that are copied in by hand before convert(), with no start=, give way to a trial run's.
+
+With --control they are copied after it, and that is refused.
+Kind: lost data
+Needs: plain use
+Cause: convert() is given the same kind of model by a restart that draws its weights with no seed.
+"""
+
+# Open: nothing shows the copy.
+import torch
+
+import paceline
+import paceline.torch as pt
+
+import verdict
+
+
+def launch(job, model):
+    with paceline.connect(job) as worker:
+        pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), pt.convert(model), worker)
+        return model.weight.item()
+
+
+def main(job, _, control):
+    launch(job, torch.nn.Linear(1, 1, bias=False))
+    model = torch.nn.Linear(1, 1, bias=False)
+    (pt.convert(model) if control else model).weight.data.copy_(torch.full((1, 1), 7.0))
+    try:
+        weight = launch(job, model)
+    except paceline.InvalidArgument as error:
+        print("refused:", error)
+        return False
+    print("the script copied 7, and the job has", weight)
+    return weight != 7
+
+
+verdict.conclude(verdict.on_cluster, main)
