@@ -6,3 +6,5 @@ A [mark](cleared_gradient_of_a_group_is_still_trained.md) after each step would 
 Adding `0 * p.sum()` to the loss gives PyTorch's result.
 
 **Test:** `tests/bugs/51-stated-limits/zeroing_by_hand_stops_momentum.py`.
+
+**Also weighed:** a mark only from a batch's top on, which misses the same line after `step()`, and a stand-in for reads of `.grad` while the model is outdated, which misses it after the forward pass.

@@ -22,6 +22,7 @@ from paceline._errors import Error
 _barriers: "weakref.WeakKeyDictionary[paceline.Worker, str]" = weakref.WeakKeyDictionary()
 _SECONDS_BETWEEN_LOOKS = 0.5
 _WORDS = ("barrier", "reduce", "gather", "scatter", "broadcast", "all_to_all")
+_WRAPPERS = ("paceline.torch.model.late_steps", "paceline.torch.state.async_saves")  # Of a group's.
 
 
 def has_peers() -> bool:
@@ -97,6 +98,8 @@ class _Watch:
     def _collective(self) -> _Collective | None:
         """The one that the thread is in."""
         frame, world = sys._current_frames().get(self._thread), dist.group.WORLD
+        while frame is not None and frame.f_globals.get("__name__") in _WRAPPERS:
+            frame = frame.f_back
         if frame is None or world is None or frame.f_globals is not vars(dist.distributed_c10d):
             return None
         if not any(word in frame.f_code.co_name for word in _WORDS):
