@@ -28,7 +28,7 @@ bool HasTable(const std::vector<TableInfo>& tables, const std::string& name) {
 nlohmann::json ToRecord(const Column& column) {
   return {column.name,        column.kind,         column.comma_lists,         column.comma_numbers,
           column.single_kind, column.comma_pairs,  column.was_multi,           column.spaced_name,
-          column.marked_name, column.stray_points, column.settled_stray_points};
+          column.marked_name, column.stray_points, column.settled_stray_points, column.has_unnoted_names};
 }
 
 // Earlier releases wrote fewer fields.
@@ -47,6 +47,7 @@ Column ToColumn(const nlohmann::json& record) {
     column.single_kind = column.kind;
   }
   column.was_multi = flag(6) || column.kind == Column::Kind::kMulti;
+  column.has_unnoted_names = record.size() <= 8 || flag(11);
   if (record.size() > 8) {
     column.spaced_name = record[7];
     column.marked_name = record[8];

@@ -1,5 +1,6 @@
 #include <cmath>
 #include <set>
+#include <utility>
 
 #include "apps/train/file_log.h"
 #include "train/data_file_fixture.h"
@@ -21,22 +22,31 @@ class ClickFormatsTest : public DataFileTest {
     return weights;
   }
 
-  // The features of each row of `text`, for a model that was trained on `trained`.
-  std::vector<std::vector<Feature>> Scored(std::string_view trained, std::string_view text,
-                                           const ColumnOptions& options = {}) const {
-    const Reading reading = FileLog(std::vector{Write(trained)}, options).reading();
+  KnowsFeature KnowledgeOf(std::string_view trained, const ColumnOptions& options = {}) const {
     std::set<uint64_t> met;
     for (const Example& example : Parse(trained, options)) {
       for (const Feature& feature : example.second) met.insert(feature.key);
     }
-    const auto knows = [&](std::span<const uint64_t> keys) {
+    return [met](std::span<const uint64_t> keys) {
       return std::ranges::any_of(keys, [&](uint64_t key) { return met.contains(key); });
     };
+  }
+
+  // For a run that follows one on `trained`.
+  ColumnOptions After(std::string_view trained, const ColumnOptions& options = {}) const {
+    return {.earlier = FileLog(std::vector{Write(trained)}, options, {.last = 0}).reading().data,
+            .knows = KnowledgeOf(trained, options)};
+  }
+
+  // The features of each row of `text`, for a model that was trained on `trained`.
+  std::vector<std::vector<Feature>> Scored(std::string_view trained, std::string_view text,
+                                           const ColumnOptions& options = {}) const {
+    const Reading reading = FileLog(std::vector{Write(trained)}, options).reading();
     const ColumnOptions scoring{.scoring = true,
                                 .trained = reading.data.layout,
                                 .known_labels = reading.labels,
                                 .earlier = {.has_indices = reading.data.has_indices},
-                                .knows = knows};
+                                .knows = KnowledgeOf(trained, options)};
     std::vector<std::vector<Feature>> rows;
     for (const Example& example : Parse(text, scoring)) rows.push_back(example.second);
     return rows;
@@ -266,6 +276,47 @@ TEST_F(ClickFormatsTest, AFirstLineOfWordsThatTheModelHasNeverMetIsRefused) {
     EXPECT_EQ(Scored(words, text).size(), 2) << text;
   }
   EXPECT_EQ(Scored(words, "lyon,tv\n").size(), 1);
+}
+
+TEST_F(ClickFormatsTest, AFirstLineThatCountsTheColumnsIsRefused) {
+  const std::string ids = "1,u1,s1,v1,v2\n0,u2,s2,v3,v4\n";
+  for (const std::string header : {"f1,f2,f3,f4", "_c0,_c1,_c2,_c3", "I1,I2,C01,C02"}) {
+    EXPECT_THROW(Scored(ids, header + "\nu1,s2,v1,v4\n"), InvalidArgument) << header;
+  }
+  for (const std::string row : {"u7,s8,v7,v8", "v7,v8,v9,v10", "x1,x2,v1,v2"}) {
+    EXPECT_EQ(Scored(ids, row + "\nu1,s2,v1,v4\n").size(), 2) << row;
+  }
+}
+
+TEST_F(ClickFormatsTest, WithNoHeaderColumnsComeAndGoOnlyAtTheEnd) {
+  const std::string first = "1,mon,ann,31,web\n0,mon,bob,45,app\n";
+  ColumnOptions next = After(first);
+  const std::string put_in = "1,tue,x,ann,31,web\n0,tue,y,bob,45,app\n";
+  EXPECT_THAT(ErrorOf(put_in, next), HasSubstr("column 3 holds the values of its column 2"));
+  EXPECT_THAT(ErrorOf("1,tue,31,tv\n0,tue,45,pc\n", next), HasSubstr("column 2 holds the values"));
+  EXPECT_THROW(LastDay({first, put_in}), InvalidArgument);  // As in one run.
+  for (const char* text :
+       {"1,tue,ann,31,web,app\n0,tue,bob,45,app,web\n", "1,tue,cy,9,tv,x\n0,tue,di,8,pc,y\n",
+        "1,tue,ann,31,,app\n0,tue,bob,45,,web\n", "1,tue,ann,31\n0,tue,bob,45\n"}) {
+    EXPECT_EQ(Parse(text, next).size(), 2) << text;
+  }
+  const std::string alike = "1,tue,ann,31,tv,web\n0,tue,bob,45,pc,app\n";
+  EXPECT_THAT(ErrorOf(alike, next), HasSubstr("--keep 5"));
+  next.keep = {"5"};
+  EXPECT_EQ(Parse(alike, next).size(), 2);
+}
+
+TEST_F(ClickFormatsTest, VersionsThatCameLaterDoNotChangeTheDecimalMark) {
+  ColumnOptions third = After("click;os;price\n1;14.2;2,50\n0;15.1;1.250\n",
+                              After("click;os;price\n1;14;2,50\n0;15;1.250\n"));
+  const std::string whole = "click;os;price\n1;14.2;1.250\n0;15.1;3\n";
+  EXPECT_THAT(ErrorOf(whole, third), HasSubstr("depends on the decimal mark"));
+  EXPECT_EQ(Parse("click;os;price\n1;14.2;250\n0;15.100;3\n", third).size(), 2);
+  EXPECT_EQ(Parse("click;os;price\n1;14.2;1.250\n0;15.1;3.5\n", third).size(), 2);
+  third.keep = {"os"};
+  EXPECT_EQ(Parse(whole, third), Parse("click;os;price\n1;14.2;1.25\n0;15.1;3\n", third));
+  third.category = std::exchange(third.keep, {});
+  EXPECT_EQ(Parse(whole, third), Parse("click;os;price\n1;14.2;1250\n0;15.1;3\n", third));
 }
 
 TEST_F(ClickFormatsTest, AColumnsCommasKeepTheirMeaningFromDayToDay) {

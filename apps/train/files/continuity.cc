@@ -76,6 +76,19 @@ bool KnowsSplitName(const ColumnOptions& options, const Column& column) {
   return options.knows(keys);
 }
 
+// That answer is worth nothing if the file has none of the model's values at all.
+void RequireSampleOfNames(const ColumnOptions& options, const Column& column) {
+  const bool had_names = column.single_kind == Kind::kCategory ||
+                         (column.single_kind == Kind::kAny && !column.comma_numbers);
+  if (!column.has_unnoted_names || !had_names || !column.split_names || !options.knows) return;
+  const std::vector<uint64_t> keys(column.multi_keys.begin(), column.multi_keys.end());
+  if (!keys.empty() && options.knows(keys)) return;
+  Refuse(fmt::format("--multi may split names that the model learnt in column {} before release "
+                     "0.8.0, and this file has none of its values to check",
+                     Excerpt(column.name)),
+         "put a file first that has some, rename the column");
+}
+
 // The parts of a name have other keys than the name, whose weights would be orphaned.
 void RequireWholeNames(const ColumnOptions& options, const Column& column) {
   const bool is_multi = column.kind == Kind::kMulti;
@@ -128,7 +141,10 @@ void RequireContinuity(const ColumnOptions& options, const TableLayout& layout) 
            "give all its files the same header, or none and the same order");
   }
   RequireSameOptions(options.earlier, columns);
-  for (const Column& column : columns) RequireWholeNames(options, column);
+  for (const Column& column : columns) {
+    RequireWholeNames(options, column);
+    RequireSampleOfNames(options, column);
+  }
   // A number does not say that another named column is meant: they may have changed places.
   const bool is_named = !options.label.empty() &&
                         (AreNumbered(columns) || Find(columns, Lowered(options.label)) != nullptr);
@@ -162,6 +178,7 @@ void ReadAsBefore(const ColumnOptions& options, TableLayout& layout) {
       column.was_multi = known->was_multi;
       column.spaced_name = known->spaced_name;
       column.marked_name = known->marked_name;
+      column.has_unnoted_names = known->has_unnoted_names;
       if (column.kind == Kind::kMulti && !known->was_multi) column.split_names.emplace();
     }
     if (std::ranges::count(options.shown_lists, column.name) > 0) column.comma_lists = true;

@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 #include <set>
 
 #include "apps/train/files/column_evidence.h"
+#include "apps/train/files/moved_columns.h"
 #include "apps/train/files/row_parser.h"
 #include "apps/train/files/stray_lines.h"
 #include "apps/train/files/unknown_header.h"
@@ -21,6 +23,7 @@ using Kind = Column::Kind;
 
 // Below 1, since as an id an amount is mostly noise.
 constexpr float kPossibleIdValue = 0.5;
+constexpr size_t kMostNamesToCheck = 10'000;
 
 // A column, and what its cells have shown so far.
 struct WatchedColumn : Column {
@@ -29,6 +32,7 @@ struct WatchedColumn : Column {
   bool has_numbers = false, doubted = false;
   bool read_comma_as_mark = false;
   bool has_pairs = false, has_points = false;
+  std::string point_giver;  // The column on whose stray points alone its own would be decimal.
   bool was_of_numbers = comma_numbers;  // In the model's earlier data.
   bool is_set = false;                  // In the present row.
   CommaEvidence commas;
@@ -87,11 +91,23 @@ void NoteName(WatchedColumn& column, std::string_view name) {
     column.marked_name = name.substr(0, kLongest);
 }
 
+void NoteMultiKeys(WatchedColumn& column, std::span<const Feature> features) {
+  if (!column.split_names || column.multi_keys.size() >= kMostNamesToCheck) return;
+  for (const Feature& feature : features) column.multi_keys.insert(feature.key);
+}
+
 void NoteIfSplit(WatchedColumn& column, std::string_view name) {
-  constexpr size_t kMost = 10'000;
-  if (column.split_names && column.split_names->size() < kMost &&
+  if (column.split_names && column.split_names->size() < kMostNamesToCheck &&
       WouldSplit(name, /*any_words=*/true))
     column.split_names->emplace(name);
+}
+
+[[noreturn]] void RefuseMark(const WatchedColumn& column, std::string_view cell) {
+  throw InvalidArgument(fmt::format(
+      "column {0} holds {1}, which depends on the decimal mark. The model's is a comma, and only "
+      "column {2} shows points, as it did beside decimal commas. If it holds no amounts, pass "
+      "--category {2}. If this file has decimal points, pass --keep {2}",
+      Excerpt(column.name), Excerpt(cell), Excerpt(column.point_giver)));
 }
 
 class TableParser final : public RowParser {
@@ -103,36 +119,18 @@ class TableParser final : public RowParser {
         stray_lines_(layout.columns, options.known_labels),
         unknown_header_(has_header_ || !options.scoring ? nullptr : options.knows) {
     for (Column& column : layout.columns) columns_.push_back({std::move(column)});
-    const auto for_each_cell = [&](const auto& look) {
-      for (const std::string& line : lines) {
-        SplitCells(line, separator_, cells_, storage_);
-        for (size_t i = 0; i < std::min(cells_.size(), columns_.size()); ++i)
-          look(columns_[i], cells_[i]);
-      }
-    };
-    for_each_cell([](WatchedColumn& column, std::string_view cell) { NoteCommas(column, cell); });
+    ForEachCell(lines, NoteCommas);
     if (options.can_read_again) ReportListsShown();
-    bool points = false;
-    bool commas = false;
-    for_each_cell([&](const WatchedColumn& column, std::string_view cell) {
-      const bool are_stray =
-          !column.comma_numbers &&
-          (options.scoring ? column.stray_points : column.settled_stray_points) &&
-          layout.decimal_mark == ',';
-      points = points || (MayBeNumber(column, ",") && !are_stray && ShowsDecimalMark(cell, '.'));
-      const bool are_pairs = column.comma_pairs && !column.commas.shows_number();
-      commas = commas || (MayBeNumber(column, ",") && !are_pairs && ShowsDecimalMark(cell, ','));
+    ChooseDecimalMark(lines, layout.decimal_mark, options.scoring);
+    if (options.scoring) return;
+    if (layout.decimal_mark == ',' && decimal_mark_ == '.') DoubtStrayPoints(lines);
+    if (has_header_) return;
+    ForEachCell(lines, [](WatchedColumn& column, std::string_view cell) {
+      if (!IsMissing(cell) && cell != "\\N" && ParseNumber(cell) != 0.0)
+        column.first_cells.emplace(cell);
     });
-    // If in doubt: spreadsheets that separate with semicolons write decimal commas.
-    const bool usual = layout.decimal_mark == 0 ? separator_ == ';' : layout.decimal_mark == ',';
-    decimal_mark_ = (points == commas ? usual : commas) ? ',' : '.';
-    needs_mark_ = points != commas;
-    if (!commas || decimal_mark_ != ',') return;
-    for_each_cell([&](WatchedColumn& column, std::string_view cell) {
-      if (!ShowsDecimalMark(cell, '.')) return;
-      column.stray_points = true;
-      if (layout.decimal_mark == 0) column.settled_stray_points = true;
-    });
+    RequireColumnsInPlace(options, std::vector<Column>(columns_.begin(), columns_.end()),
+                          std::bind_front(&TableParser::KeyOf, this));
   }
 
   Outcome Parse(std::string_view line, Labels* labels, ParsedRow& row) override {
@@ -194,6 +192,67 @@ class TableParser final : public RowParser {
   }
 
  private:
+  void ForEachCell(Lines lines, const auto& look) {
+    for (const std::string& line : lines) {
+      SplitCells(line, separator_, cells_, storage_);
+      for (size_t i = 0; i < std::min(cells_.size(), columns_.size()); ++i)
+        look(columns_[i], cells_[i]);
+    }
+  }
+
+  // `earlier` is the model's, or 0.
+  void ChooseDecimalMark(Lines lines, char earlier, bool scoring) {
+    bool points = false;
+    bool commas = false;
+    ForEachCell(lines, [&](const WatchedColumn& column, std::string_view cell) {
+      const bool are_stray =
+          !column.comma_numbers &&
+          (scoring ? column.stray_points : column.settled_stray_points) &&
+          earlier == ',';
+      points = points || (MayBeNumber(column, ",") && !are_stray && ShowsDecimalMark(cell, '.'));
+      const bool are_pairs = column.comma_pairs && !column.commas.shows_number();
+      commas = commas || (MayBeNumber(column, ",") && !are_pairs && ShowsDecimalMark(cell, ','));
+    });
+    // If in doubt: spreadsheets that separate with semicolons write decimal commas.
+    const bool usual = earlier == 0 ? separator_ == ';' : earlier == ',';
+    decimal_mark_ = (points == commas ? usual : commas) ? ',' : '.';
+    needs_mark_ = points != commas;
+    if (!commas || decimal_mark_ != ',') return;
+    ForEachCell(lines, [&](WatchedColumn& column, std::string_view cell) {
+      if (!ShowsDecimalMark(cell, '.')) return;
+      column.stray_points = true;
+      if (earlier == 0) column.settled_stray_points = true;
+    });
+  }
+
+  // Scoring takes no such points for the mark. Nor may training simply do the same, since an
+  // earlier run may have read this very file by them.
+  void DoubtStrayPoints(Lines lines) {
+    std::string giver;
+    bool are_stray = true;
+    ForEachCell(lines, [&](const WatchedColumn& column, std::string_view cell) {
+      if (!MayBeNumber(column, ",") || !ShowsDecimalMark(cell, '.')) return;
+      are_stray = are_stray && column.stray_points && !column.comma_numbers && !column.kept;
+      if (!column.settled_stray_points) giver = column.name;
+    });
+    for (WatchedColumn& column : columns_) {
+      if (are_stray && (!column.stray_points || column.comma_numbers)) column.point_giver = giver;
+    }
+  }
+
+  std::optional<uint64_t> KeyOf(const Column& earlier, std::string_view cell) {
+    WatchedColumn column{{.name = earlier.name,
+                          .kind = earlier.kind,
+                          .comma_lists = earlier.comma_lists,
+                          .single_kind = earlier.single_kind}};
+    const auto number =
+        MayBeNumber(column, cell) ? ParseSavedNumber(cell, decimal_mark_) : std::nullopt;
+    if (column.kind == Kind::kNumber && !number) return HashOf(cell, column.seed);
+    ParsedRow row;
+    AddFeatures(column, cell, number, row);
+    return row.features.empty() ? std::nullopt : std::optional(row.features.back().key);
+  }
+
   void ReportListsShown() const {
     std::vector<std::string> names;
     for (const WatchedColumn& column : columns_) {
@@ -210,7 +269,10 @@ class TableParser final : public RowParser {
       const auto number =
           MayBeNumber(column, cell) ? ParseSavedNumber(cell, decimal_mark_) : std::nullopt;
       needs_mark_ = needs_mark_ || (MayBeNumber(column, cell) && DependsOnMark(cell));
+      if (!column.point_giver.empty() && number && DependsOnMark(cell)) RefuseMark(column, cell);
+      const size_t features_before = row.features.size();
       if (column.IsFeature()) AddFeatures(column, cell, number, row);
+      if (!cell.empty()) NoteMultiKeys(column, std::span(row.features).subspan(features_before));
       if (column.kind == Kind::kLabel && labels_seen_.size() < 2) labels_seen_.emplace(cell);
       if (labels == nullptr) continue;
       if (column.kind == Kind::kLabel) row.clicked = labels->Sort(cell, number);

@@ -26,7 +26,8 @@ class UnknownHeader {
   size_t rows_ = 0;
   std::string first_cell_;
   Keys first_;  // Empty unless all its cells are words.
-  // Many ids have digits. So a name has none, or stands above rows that all have a number.
+  // Many ids have digits. So a name has none, or only counts the columns, or stands above rows that
+  // all have a number.
   bool has_name_ = false;
   bool is_above_numbers_ = true;
   std::vector<Keys> others_;  // Of the rows that have a name, and only words, too.

@@ -4,7 +4,6 @@ file that has none of them. It is not refused, and those names lose their weight
 The control's file has one of them. tests/formats/record_clicks.sh made the model.
 Promise: docs/training.md (Columns): values keep their weights, or `train` refuses --multi
 """
-# Open: lost data.
 
 import os
 import subprocess

@@ -5,7 +5,6 @@ With --header, `predict` scores a header that looks like ids, so each score is a
 The control adds the column at the end, or has no header.
 Promise: docs/training.md: a file that could be read in two ways stops the run
 """
-# Open: wrong answer.
 # Variants: --header
 
 import subprocess
