@@ -5,14 +5,16 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from paceline._files.data_file import DataFile, Pulse, Unusable, describe, stamp_of
+from paceline._files.data_file import DataFile, Pulse, Unusable, describe
 from paceline._files.failures import Failures
 from paceline._files.finding import DANGLING, Found, find_files
+from paceline._files.formats import PARQUET, TEXT
+from paceline._files.kin import FirstRead, ParquetKin, TextKin
 from paceline._files.options import FilePass
 from paceline._files.reading import Hashed, Reader
-from paceline._files.resting import RESTLESS, Rest, refuse_download
+from paceline._files.resting import RESTLESS, Rest, is_as_found, refuse_download
 from paceline._files.source import Part, Source, place_in_shuffle
-from paceline._files.survey import Findings, Halted, Message, Survey, encode, fault, shown
+from paceline._files.survey import Findings, Halted, Survey, encode, fault, shown
 
 _STAMPS_A_QUESTION = 4096
 # Small files are claimed together, since each claim takes a round.
@@ -147,6 +149,7 @@ class Folder(Source):
         pending = self._ready()
         read: set[int] = set()
         naps = _Naps(survey)
+        kin = TextKin(survey), ParquetKin(survey, self._files or (), self._reader.has_twin)
         if len(pending) > _STAMPS_A_QUESTION:
             survey.tell()  # Or each question would fetch the pass from the archive again.
         while pending:
@@ -166,7 +169,7 @@ class Folder(Source):
             waited_for |= {file.stamp for file, state in states if state == "c"}
             pending[: len(asked)] = [file for file in asked if file.stamp in waited_for]
             if free and (claimed := self._claim(survey, free)):
-                self._read_claimed(survey, claimed, findings.has_former_keys)
+                self._read_claimed(survey, claimed, findings.has_former_keys, *kin)
                 read |= {file.stamp for file in claimed}
                 naps = _Naps(survey)
             elif waited_for:
@@ -195,41 +198,60 @@ class Folder(Source):
         wanted = {file.stamp: file for file in free[: count * _CLAIMS_OFFERED]}
         return [wanted[stamp] for stamp in self._tell(survey, wanted=list(wanted), most=count)]
 
-    def _read_claimed(self, survey: Survey, files: list[Found], with_former_keys: bool) -> None:
-        readings: list[Message] = []
+    def _read_claimed(
+        self,
+        survey: Survey,
+        files: list[Found],
+        with_former_keys: bool,
+        texts: TextKin,
+        tables: ParquetKin,
+    ) -> None:
+        reads: list[FirstRead] = []
         holding, renewed = [file.stamp for file in files], time.monotonic()
+
+        def report(**news: object) -> None:
+            if self._kind == PARQUET:
+                tables.complete(reads)
+            self._tell(survey, readings=[each.reading for each in reads], **news)
+            reads.clear()
 
         def pulse() -> None:
             nonlocal renewed
             survey.check()
             if time.monotonic() > renewed + _SECONDS_BETWEEN_RENEWALS:
-                self._tell(survey, readings=readings, holding=holding)
-                readings.clear()
+                report(holding=holding)
                 renewed = time.monotonic()
 
         for file in files:
             pulse()
-            readings += list(self._read(file, with_former_keys, pulse))
-        self._tell(survey, readings=readings)
+            reads += list(self._read(file, with_former_keys, texts, pulse))
+        report()
 
-    def _read(self, file: Found, with_former_keys: bool, pulse: Pulse) -> Iterator[Message]:
+    def _read(
+        self, file: Found, with_former_keys: bool, texts: TextKin, pulse: Pulse
+    ) -> Iterator[FirstRead]:
         """Gives its reading, unless it is still being written, or has changed since the look."""
         is_young = self._rest.is_young(file)
         try:
             refuse_download(file)
-            reading = self._reader.read_through(file, self._kind, with_former_keys, pulse)
+            read = self._reader.read_through(file, self._kind, with_former_keys, pulse)
+            if self._kind == TEXT:
+                texts.complete(read, pulse)
+            if read.summary and read.summary.ends_in_mid_line:
+                self._rest.watch(file, pulse)
             is_whole = True
         except (Unusable, OSError) as error:
             is_passing = isinstance(error, OSError)
-            reading, is_whole = fault(file.shown, describe(error), file.stamp, is_passing), False
-        if not _is_as_found(file):
+            read = FirstRead(file, fault(file.shown, describe(error), file.stamp, is_passing))
+            is_whole = False
+        if not is_as_found(file):
             self._changed.append(file.shown)
         elif is_young and not is_whole:
             self._rest.note_unfinished(file)
         else:
             if not is_whole:
-                self._failures.note(file.stamp, is_proved_bad=not reading["is_passing"])
-            yield reading
+                self._failures.note(file.stamp, is_proved_bad=not read.reading["is_passing"])
+            yield read
 
     def _tell(self, survey: Survey, **news: object) -> list[int]:
         kind = self._kind or survey.findings.kind
@@ -252,10 +274,3 @@ class _Naps:
             self._since = now
         self._survey.sleep(self._seconds)
         self._seconds = min(2 * self._seconds, _LONGEST_NAP)
-
-
-def _is_as_found(file: Found) -> bool:
-    try:
-        return stamp_of(file.path, file.path.stat()) == file.stamp_on_disk
-    except OSError:
-        return False

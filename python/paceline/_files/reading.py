@@ -3,7 +3,7 @@
 The details of a Parquet part have the values of all its "folders", the keys of those that are
 "below" the pass's place, those that are "integers", and the schema of the chosen columns that are
 "absent" from it, unless it "lacks_many". Those of text say whether its pieces must be read
-"in_order".
+"in_order", and how many bytes to "skip" since they are another part's.
 """
 
 import base64
@@ -37,6 +37,7 @@ from paceline._files.former import (
     former_traces,
     mark_of,
 )
+from paceline._files.kin import FirstRead
 from paceline._files.options import FilePass
 from paceline._files.parquet import Parquet, arrow, footer_of, schema_of
 from paceline._files.partitions import Partition, integer_keys, values_in
@@ -81,8 +82,10 @@ class Reader:
                 weights[kind_of(file.path)] += file.status.st_size
         return max(weights, key=lambda kind: weights[kind])
 
-    def read_through(self, file: Found, kind: str, with_former_keys: bool, pulse: Pulse) -> Message:
-        """Gives a Reading. Raises Unusable or OSError unless all of the file can be trained."""
+    def read_through(
+        self, file: Found, kind: str, with_former_keys: bool, pulse: Pulse
+    ) -> FirstRead:
+        """Raises Unusable or OSError unless all of the file can be trained."""
         path, name = file.path, file.path.name
         if (own_kind := kind_of(path)) == TEXT and self._options.columns is not None:
             raise Unusable("is not Parquet, so it has no columns to choose")
@@ -105,7 +108,8 @@ class Reader:
         name = f"{short(name)}#{summary.hash.hex()}#1"
         hashes = b"".join([summary.hash, *summary.aliases])
         source = {"hash": encode(hashes), "opening": summary.opening, "stamp": file.stamp}
-        return reading(name, file.shown, summary.items, details, **source) | former
+        message = reading(name, file.shown, summary.items, details, **source) | former
+        return FirstRead(file, message, summary)
 
     def open(self, part: Part, path: Path) -> DataFile:
         """Hashes the file again unless its stamp is the part's."""
@@ -129,7 +133,7 @@ class Reader:
         elif self._options.columns is not None:
             raise Unusable("is not Parquet, so it has no columns to choose")
         elif not (part.is_former and details["in_order"]):
-            file = Text(path, part.items, header, details["in_order"])
+            file = Text(path, part.items, header, details["in_order"], details.get("skip", 0))
         elif mark_of(path) == details["mark"]:
             file = FormerPackedText(path, header)
         else:
@@ -176,18 +180,22 @@ class Reader:
         parquet.check(pulse)
         rows = sum(parquet.sizes)
         partitions = [partition, *file.wider_partitions, *self._partition_as_read(file)]
-        own, *aliases = _hash_parquet(file.path, partitions, pulse)
-        return Summary(own, rows, rows, parquet.piece, aliases=aliases), details
+        above = [dict(list(partition.items())[:count]) for count in range(len(partition))]
+        hashes = _hash_parquet(file.path, [*above, *partitions], pulse)
+        narrower, (own, *aliases) = hashes[: len(above)], hashes[len(above) :]
+        return Summary(own, rows, rows, parquet.piece, aliases=aliases, narrower=narrower), details
 
     def _partition_as_read(self, file: Found) -> list[Partition]:
         """Without the keys that `columns` leaves out, so that a move between such folders makes no
         file new. Equal files that lie in two of them at once are both rows of the table."""
-        if not file.unread:
-            return []
-        twins = self._by_mark.get(self._marks.get(file.stamp, ""), ())
-        if any(each.partition != file.partition and each.path.exists() for each in twins):
+        if not file.unread or self.has_twin(file):
             return []
         return [{key: value for key, value in file.partition.items() if key not in file.unread}]
+
+    def has_twin(self, file: Found) -> bool:
+        """Whether a file with its size and its ends lies in another partition."""
+        twins = self._by_mark.get(self._marks.get(file.stamp, ""), ())
+        return any(each.partition != file.partition and each.path.exists() for each in twins)
 
     @cached_property
     def _by_mark(self) -> dict[str, list[Found]]:

@@ -9,7 +9,7 @@ import time
 from contextlib import suppress
 from typing import ClassVar
 
-from paceline._files.data_file import Unusable
+from paceline._files.data_file import Pulse, Unusable, stamp_of
 from paceline._files.finding import Found
 from paceline._files.formats import TEXT, kind_of
 
@@ -17,6 +17,7 @@ REST_SECONDS = 10.0
 # A file server stamps writes by its own clock, so a time this recent does not prove a rest. A day
 # covers years of drift, and a clock that was set to the time of any zone.
 _SECONDS_OF_SKEW = 24 * 3600.0
+_SECONDS_BETWEEN_GLANCES = 0.1
 RESTLESS = (
     "is still being written. A pass does not follow a file that grows: give it only finished "
     "files, such as a log's rotated ones"
@@ -36,12 +37,14 @@ class Rest:
         self._quiet_since: dict[int, float] = {}  # By stamp, for those that have not rested.
         self._awaited_since: dict[str, float] = {}  # By path.
         self._unfinished: set[int] = set()  # Stamps of young files that were found wanting.
+        self._misdated: set[str] = set()  # Paths that have changed though their time is old.
+        self._looked_at = 0.0
 
     def look(self, files: list[Found]) -> None:
         now, earlier = time.time(), self._quiet_since
-        self._quiet_since = {}
+        self._quiet_since, self._looked_at = {}, time.monotonic()
         for file in files:
-            age = now - file.status.st_mtime
+            age = 0 if file.shown in self._misdated else now - file.status.st_mtime
             if age >= REST_SECONDS + _SECONDS_OF_SKEW or file.stamp in self._rested:
                 continue
             if file.stamp in earlier:
@@ -61,6 +64,22 @@ class Rest:
             for file in files
             if self.is_young(file)
         }
+
+    def watch(self, file: Found, pulse: Pulse) -> None:
+        """Until it has rested or changed. It looks unfinished, so its time may be wrong.
+
+        The files behind it wait too, and so keep their order.
+        """
+        while file.stamp not in self._rested:
+            is_over = time.monotonic() >= self._looked_at + REST_SECONDS
+            if not is_as_found(file):
+                self._misdated.add(file.shown)
+                return
+            if is_over:
+                self.note_rested(file.stamp)
+            else:
+                pulse()
+                time.sleep(_SECONDS_BETWEEN_GLANCES)
 
     def is_young(self, file: Found) -> bool:
         return file.stamp in self._quiet_since
@@ -83,6 +102,13 @@ class Rest:
             self.is_young(file)
             and self._quiet_since[file.stamp] > self._awaited_since[file.shown] + REST_SECONDS
         )
+
+
+def is_as_found(file: Found) -> bool:
+    try:
+        return stamp_of(file.path, file.path.stat()) == file.stamp_on_disk
+    except OSError:
+        return False
 
 
 def refuse_download(file: Found) -> None:

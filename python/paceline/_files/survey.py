@@ -11,6 +11,8 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
+from paceline._files.data_file import HASH_BYTES
+
 # Sends a survey of one pass, and returns the findings.
 Exchange = Callable[[str], str]
 Message = dict[str, Any]
@@ -174,6 +176,17 @@ class Survey:
         self.bytes_set_aside += sum(it.size for it in new if not (it.is_unusable or it.is_retired))
         self.named += new
         return findings
+
+    def find_kin(self, traces: Sequence[int]) -> dict[int, set[bytes]]:
+        """The hashes of the files that the pass has taken, for each trace that any of them has."""
+        if not traces:
+            return {}
+        found = {}
+        for kin in self._send({"traces": traces, "named_after": _NO_NAMES})["kin"]:
+            hashes = base64.b64decode(kin["hashes"])
+            starts = range(0, len(hashes), HASH_BYTES)
+            found[int(kin["trace"])] = {hashes[at : at + HASH_BYTES] for at in starts}
+        return found
 
     def tell(self, **news: object) -> list[int]:
         """Returns the stamps that it has claimed."""

@@ -17,14 +17,18 @@ from paceline._files.unpacking import open_unpacked, unpacker_of
 
 _PIECE_BYTES = 4 << 20
 _LONGEST_LINE = 16 << 20
-_OPENING_BYTES = 4 << 10
+OPENING_BYTES = 4 << 10
 
 
 class Text(DataFile):
-    """`in_order` is fixed when the pass takes the file in, whatever becomes of that later."""
+    """`in_order` is fixed when the pass takes the file in, whatever becomes of that later.
 
-    def __init__(self, path: Path, items: int, header: bool, in_order: bool) -> None:
+    A file that has grown holds several parts. This one has the lines from `skip` up to `items`.
+    """
+
+    def __init__(self, path: Path, items: int, header: bool, in_order: bool, skip: int = 0) -> None:
         super().__init__(path)
+        self._skip, self._items = skip, items
         self.sizes, self.reads_in_any_order = cut(items, _PIECE_BYTES), not in_order
         self._header, self._is_packed = header, unpacker_of(path) is not None
         self._unpacked: IO[bytes] | None = None
@@ -43,12 +47,20 @@ class Text(DataFile):
 
     def _whole_lines(self, piece: int) -> tuple[bytes, bool]:
         """The piece's lines, and whether the file's first is among them."""
+        starts_file = piece == 0 and not self._skip
         if not self._is_packed:
             with self.path.open("rb") as file:
-                return _seek_piece(file, piece), piece == 0
+                return self._seek_own(file, piece), starts_file
         if self.reads_in_any_order:
-            return _seek_piece(self._unpack_whole(), piece), piece == 0
-        return self._unpack_up_to(piece), piece == 0
+            return self._seek_own(self._unpack_whole(), piece), starts_file
+        return self._unpack_up_to(piece), starts_file
+
+    def _seek_own(self, file: IO[bytes], piece: int) -> bytes:
+        data = _seek_piece(file, piece)
+        return self._own(data, file.tell() - len(data))
+
+    def _own(self, data: bytes, position: int) -> bytes:
+        return data[max(self._skip - position, 0) : max(self._items - position, 0)]
 
     def _unpack_whole(self) -> IO[bytes]:
         """For text that was compressed after the pass had shuffled its pieces."""
@@ -68,7 +80,10 @@ class Text(DataFile):
         return lines
 
     def _all_pieces(self) -> Iterator[bytes]:
-        return _pieces_of(self.path)
+        position = 0
+        for data in _pieces_of(self.path):
+            yield self._own(data, position)
+            position += len(data)
 
     @staticmethod
     def pick(examples: list[str], order: Any) -> list[str]:
@@ -98,15 +113,16 @@ def summarize_text(path: Path, header: bool, pulse: Pulse) -> Summary:
         min(items, _PIECE_BYTES),
         opening,
         unpacker_of(path) is not None,
+        ends_in_mid_line=ends_in_mid_line,
     )
 
 
 def _opening_of(start: bytes) -> int:
     """A hash of the 4 KiB after the first line, or of the second line if that is longer."""
     rest = start.partition(b"\n")[2]
-    if len(rest) < _OPENING_BYTES:
+    if len(rest) < OPENING_BYTES:
         return 0
-    return number_of(rest[: max(len(rest.partition(b"\n")[0]), _OPENING_BYTES)])
+    return number_of(rest[: max(len(rest.partition(b"\n")[0]), OPENING_BYTES)])
 
 
 def cut(size: int, most: int) -> list[int]:

@@ -3,7 +3,6 @@ on that. A log of under 4 KiB that has both grown and moved is taken for a new f
 lines are trained again at each run, with no warning. With --control each day begins a new log.
 """
 
-# Open: rows are trained twice, which the contract for files leaves out.
 import shutil
 
 import numpy as np

@@ -2,7 +2,6 @@
 All of the old log is trained again. With --control it gets no more lines before it is renamed.
 """
 
-# Open: rows are trained twice, which the contract for files leaves out.
 import numpy as np
 
 import paceline

@@ -11,7 +11,6 @@ Cause: _opening_of (python/paceline/_files/text.py) now hashes all of a long sec
   never matches the `opening` that 0.8.0 stored, and no loop renews that.
 """
 
-# Open: wrong answer.
 import os
 import subprocess
 import sys

@@ -3,7 +3,6 @@ ends amid a line, with no rest. In the control the clocks agree.
 
 Promise: docs/data.md (Files that are being written): plain text must rest for ten seconds
 """
-# Open: wrong answer.
 
 import os
 import time

@@ -25,6 +25,7 @@ constexpr const char* kCopy = "is a copy of a file that the pass has, or that fi
 constexpr const char* kCopyOfAside = "is a copy of a file that is set aside";
 constexpr const char* kKnownPath = "differs from the file that the pass had at this path";
 constexpr const char* kKnownOpening = "begins as another file of the pass does";
+constexpr const char* kContinues = "begins with all of a file that the pass has";
 constexpr const char* kLooksFormer = "looks like a file that the pass had before release 0.8.0";
 constexpr const char* kMayBeFormer =
     "cannot be told from a file that the pass had before release 0.8.0, and that is gone";
@@ -116,6 +117,7 @@ class Judge {
       NameCopiesOfFormer(file);
     }
     if (Bind(reading)) return;
+    FollowInto(file, reading.rest());
     if (has_bytes) {
       Follow(file);
       if (is_new_here) NameCopy(reading);
@@ -133,7 +135,22 @@ class Judge {
       return Name(pb::NamedFile::SET_ASIDE, reading, kLooksFormer);
     if (MustHold(reading))
       return Add(pb::NamedFile::SET_ASIDE, reading, kMayBeFormer).set_version(kHeld);
-    Append(reading.part());
+    reading.has_rest() ? AppendRest(reading) : Append(reading.part());
+  }
+
+  void AppendRest(const pb::Reading& reading) {
+    pb::Part part = reading.part();
+    part.mutable_source()->set_details(reading.rest().details());
+    Append(part);
+    newly_named_[kContinues].push_back("the first lines of " + part.source().path());
+  }
+
+  // The files that it begins with may be half trained, and gone.
+  void FollowInto(pb::Source file, const pb::Reading::Rest& rest) {
+    for (const std::string& hash : rest.after()) {
+      file.set_hash(hash);
+      Follow(file);
+    }
   }
 
   bool MustHold(const pb::Reading& reading) {
@@ -256,8 +273,9 @@ class Judge {
 void CheckReading(const pb::Reading& reading, bool has_log) {
   const pb::Source& file = reading.part().source();
   CheckPart(reading.part());
+  const size_t details = std::max(file.details().size(), reading.rest().details().size());
   if (file.path().empty() ||
-      file.path().size() + file.details().size() + reading.fault().size() > kMaxTextBytes) {
+      file.path().size() + details + reading.fault().size() > kMaxTextBytes) {
     throw InvalidArgument(
         fmt::format("'{}' needs a path, which has {} bytes at most with its details",
                     reading.part().name(), kMaxTextBytes));

@@ -1,6 +1,7 @@
 #include "core/protocol/ledger/known_files.h"
 
 #include <algorithm>
+#include <map>
 
 #include "core/base/hash.h"
 
@@ -24,6 +25,14 @@ std::vector<std::string_view> HashesOf(const pb::Source& file) {
     hashes.push_back(std::string_view(file.hash()).substr(at, kHashBytes));
   }
   return hashes;
+}
+
+std::string HashIn(const google::protobuf::RepeatedField<uint64_t>& words, int entry) {
+  std::string hash;
+  for (const uint64_t half : {words[entry + kFirstHalf], words[entry + kSecondHalf]}) {
+    for (size_t i = 0; i < 8; ++i) hash.push_back(static_cast<char>(half >> (8 * i)));
+  }
+  return hash;
 }
 
 }  // namespace
@@ -106,13 +115,7 @@ bool KnownFiles::Has(std::string_view hash) const {
                              [&](int entry) { return HashAt(entry) == hash; });
 }
 
-std::string KnownFiles::HashAt(int entry) const {
-  std::string hash;
-  for (const uint64_t half : {words_[entry + kFirstHalf], words_[entry + kSecondHalf]}) {
-    for (size_t i = 0; i < 8; ++i) hash.push_back(static_cast<char>(half >> (8 * i)));
-  }
-  return hash;
-}
+std::string KnownFiles::HashAt(int entry) const { return HashIn(words_, entry); }
 
 int CountKnown(const pb::FileRecord& record) { return record.known_size() / kWords; }
 
@@ -126,6 +129,29 @@ absl::flat_hash_set<uint64_t> KnownAmong(const pb::FileRecord& record,
     if (stamp != 0 && asked.contains(stamp)) known.insert(stamp);
   }
   return known;
+}
+
+void FindKin(const pb::FileRecord& record, const google::protobuf::RepeatedField<uint64_t>& traces,
+             pb::Findings& findings) {
+  if (traces.empty()) return;
+  const absl::flat_hash_set<uint64_t> asked(traces.begin(), traces.end());
+  absl::flat_hash_set<uint64_t> aside;
+  for (const pb::NamedFile& file : record.named()) {
+    if (file.kind() == pb::NamedFile::SET_ASIDE) aside.insert(KeyOf(file.part().source()));
+  }
+  std::map<uint64_t, std::string> hashes;
+  for (int entry = 0; entry + kWords <= record.known_size(); entry += kWords) {
+    const uint64_t key = record.known(entry + kFirstHalf);
+    for (const uint64_t trace : {key, record.known(entry + kOpening)}) {
+      if (asked.contains(trace) && !aside.contains(key))
+        hashes[trace] += HashIn(record.known(), entry);
+    }
+  }
+  for (auto& [trace, found] : hashes) {
+    pb::Findings::Kin& kin = *findings.add_kin();
+    kin.set_trace(trace);
+    kin.set_hashes(std::move(found));
+  }
 }
 
 void ForgetStamps(pb::PassRecord& pass, std::string_view hash) {

@@ -51,6 +51,9 @@ int CountKnown(const pb::FileRecord& record);
 // Those of the stamps whose files need no read.
 absl::flat_hash_set<uint64_t> KnownAmong(const pb::FileRecord& record,
                                          const google::protobuf::RepeatedField<uint64_t>& stamps);
+// Adds the kin for each of the traces that has any.
+void FindKin(const pb::FileRecord& record, const google::protobuf::RepeatedField<uint64_t>& traces,
+             pb::Findings& findings);
 // Has every file with these bytes read again, so that the pass learns which of them are still
 // there.
 void ForgetStamps(pb::PassRecord& pass, std::string_view hash);

@@ -166,6 +166,7 @@ pb::Findings Ledger::FindingsOf(const pb::Command::JoinPass& join) const {
     if (file.kind() != pb::NamedFile::COPY && file.version() > survey.named_after())
       *findings.add_named() = file;
   }
+  FindKin(record, survey.traces(), findings);
   findings.set_items(pass->items());
   findings.set_unsaved(pass->items() - pass->saved());
   findings.set_unclaimed(CountItems(pass->unclaimed()));
