@@ -26,9 +26,18 @@ bool HasTable(const std::vector<TableInfo>& tables, const std::string& name) {
 }
 
 nlohmann::json ToRecord(const Column& column) {
-  return {column.name,        column.kind,         column.comma_lists,         column.comma_numbers,
-          column.single_kind, column.comma_pairs,  column.was_multi,           column.spaced_name,
-          column.marked_name, column.stray_points, column.settled_stray_points, column.has_unnoted_names};
+  return {column.name,
+          column.kind,
+          column.comma_lists,
+          column.comma_numbers,
+          column.single_kind,
+          column.comma_pairs,
+          column.was_multi,
+          column.spaced_name,
+          column.marked_name,
+          column.stray_points,
+          column.settled_stray_points,
+          column.has_unnoted_names};
 }
 
 // Earlier releases wrote fewer fields.

@@ -70,7 +70,12 @@ def test_admit_takes_all_of_a_short_log_that_has_grown_at_its_path(cluster, fold
 
 @pytest.mark.parametrize(
     "start",
-    [b"7" * 50 + b"\n", b"1\n0\n1\n", b"1\n" * 99, b"#Version: 1.0\n#Fields: " + b"a " * 30 + b"\n"],
+    [
+        b"7" * 50 + b"\n",
+        b"1\n0\n1\n",
+        b"1\n" * 99,
+        b"#Version: 1.0\n#Fields: " + b"a " * 30 + b"\n",
+    ],
     ids=["header", "few", "equal", "banner"],
 )
 def test_a_start_that_proves_nothing_is_trained(cluster, folder, start):

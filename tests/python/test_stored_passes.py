@@ -170,7 +170,14 @@ def test_a_copy_stays_aside_until_it_is_admitted(stored):
     assert sorted(stored.train("copy")) == list(range(100))
 
 
-def test_the_half_trained_growth_of_a_log_is_set_aside(stored):
+def test_the_half_trained_growth_of_a_log_goes_on(stored):
+    before = json.loads(Path("expected.json").read_text())["trained"]["log"]
+    assert sorted(before + stored.train("log")) == list(range(400))
+    assert not stored.warnings("log")
+
+
+def test_a_half_trained_log_is_set_aside_if_its_start_is_in_doubt(stored, monkeypatch):
+    monkeypatch.setattr("paceline._files.kin.start_of_growth", lambda *_: 0)
     assert stored.train("log") == []
     assert "log (was half trained before the upgrade" in stored.warnings("log")
 

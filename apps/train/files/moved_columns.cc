@@ -30,8 +30,8 @@ double ShareKnown(const ColumnOptions& options, const Column& column, const Colu
     if (is_known.size() == kCellsAsked) break;
     const std::optional<uint64_t> key = key_of(earlier, cell);
     if (!key || is_known[*key]) continue;
-    is_known[*key] = earlier.first_cells.contains(cell) ||
-                     (options.knows && options.knows(std::span(&*key, 1)));
+    is_known[*key] =
+        earlier.first_cells.contains(cell) || (options.knows && options.knows(std::span(&*key, 1)));
   }
   const auto known = std::ranges::count(std::views::values(is_known), true);
   return known == 0 ? 0 : static_cast<double>(known) / static_cast<double>(is_known.size());
@@ -53,7 +53,8 @@ void RequireColumnsInPlace(const ColumnOptions& options, std::span<const Column>
     if (is_blank || share(was, was) > kFew) continue;
     const size_t last = std::min(was + columns.size() - shared, columns.size() - 1);
     for (size_t now = was - std::min(was, before.size() - shared); now <= last; ++now) {
-      if (!MayShowAMove(columns[now]) || share(now, was) <= kMany || share(now, now) > kFew) continue;
+      if (!MayShowAMove(columns[now]) || share(now, was) <= kMany || share(now, now) > kFew)
+        continue;
       throw InvalidArgument(fmt::format(
           "the table has {0} columns where the model's earlier data had {1}, and column {2} holds "
           "the values of its column {3}. With no header, a column goes by its number: add or "

@@ -205,10 +205,9 @@ class TableParser final : public RowParser {
     bool points = false;
     bool commas = false;
     ForEachCell(lines, [&](const WatchedColumn& column, std::string_view cell) {
-      const bool are_stray =
-          !column.comma_numbers &&
-          (scoring ? column.stray_points : column.settled_stray_points) &&
-          earlier == ',';
+      const bool are_stray = !column.comma_numbers &&
+                             (scoring ? column.stray_points : column.settled_stray_points) &&
+                             earlier == ',';
       points = points || (MayBeNumber(column, ",") && !are_stray && ShowsDecimalMark(cell, '.'));
       const bool are_pairs = column.comma_pairs && !column.commas.shows_number();
       commas = commas || (MayBeNumber(column, ",") && !are_pairs && ShowsDecimalMark(cell, ','));

@@ -50,13 +50,34 @@ def former_hashes(path: Path, pulse: Pulse) -> Message:
     return {"sample": _number(mark_of(path)), "whole": _number(whole.hexdigest())}
 
 
-def mark_of(path: Path) -> str:
-    """A hash of its size and of both its ends."""
+def mark_of(path: Path, size: int | None = None) -> str:
+    """A hash of its size and of both its ends, or of those that it had at that size."""
     with path.open("rb") as file:
-        start = file.read(_SAMPLE_BYTES)
-        size = file.seek(0, os.SEEK_END)
+        start = file.read(_SAMPLE_BYTES)[:size]
+        size = file.seek(0, os.SEEK_END) if size is None else size
         file.seek(size - len(start))
-        return _digest(b"%d %s%s" % (size, start, file.read()))
+        return _digest(b"%d %s%s" % (size, start, file.read(len(start))))
+
+
+def start_of_growth(path: Path, origins: list[Message]) -> int:
+    """The bytes that the file's part left out, as lines of its shorter forms. 0 if in doubt."""
+    mark, size = _number(mark_of(path)), path.stat().st_size
+    own = [each for each in origins if int(each["mark"]) == mark]
+    if len(own) != 1 or unpacker_of(path):
+        return 0
+
+    def shared(extent: Message) -> int:
+        items = int(extent["items"])
+        is_start = items <= size and _number(mark_of(path, items)) == int(extent["mark"])
+        return items if is_start else 0
+
+    at_place = own[0]["at_place"]
+    least = shared(at_place)
+    most = max(map(shared, [at_place, own[0].get("at_inode", at_place), *own[0]["kin"]]))
+    if not least or most == size or least < most < _OPENING_BYTES:
+        return 0
+    with path.open("rb") as file:
+        return file.seek(most - 1) + len(file.readline())
 
 
 def former_traces(path: Path, rows: int | None, pulse: Pulse) -> list[str]:

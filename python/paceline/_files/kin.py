@@ -16,6 +16,7 @@ from pathlib import Path
 
 from paceline._files.data_file import HASH_BYTES, Pulse, Summary, number_of
 from paceline._files.finding import Found
+from paceline._files.former import start_of_growth
 from paceline._files.survey import Message, Survey, encode
 from paceline._files.text import OPENING_BYTES
 from paceline._files.unpacking import open_unpacked
@@ -37,6 +38,11 @@ class FirstRead:
         source: Message = self.reading["part"]["source"]
         return source
 
+    def details_from(self, skip: int, lines: int = 0) -> str:
+        """Those of text without so many bytes, which have at least so many lines."""
+        details = json.loads(self.source["details"])
+        return json.dumps(details | {"skip": skip, "examples": details["examples"] - lines})
+
 
 class TextKin:
     """Finds the text that a file has grown from, where no opening of this release shows that."""
@@ -53,6 +59,9 @@ class TextKin:
             first, rest = file.readline(), file.read(OPENING_BYTES)
         if self._short:
             self._skip_short_start(read, first, rest)
+        origins = self._survey.findings.grown
+        if origins and (skip := start_of_growth(read.file.path, origins)):
+            read.reading["former"]["grown_details"] = read.details_from(skip)
         if len(rest) == OPENING_BYTES and b"\n" not in rest:
             # Release 0.8.0 took no more of a long second line for its opening.
             opening = number_of(rest)
@@ -71,10 +80,9 @@ class TextKin:
         end = starts[-1][0]
         if not rest.startswith((b"\n", b"\r"), end):
             end = rest.rfind(b"\n", 0, end) + 1  # It may have had only a part of its last line.
-        details = json.loads(read.source["details"]) | {"skip": len(first) + end}
-        details["examples"] -= 1 + rest.count(b"\n", 0, end)
+        details = read.details_from(len(first) + end, 1 + rest.count(b"\n", 0, end))
         after = [encode(start) for _, start in starts[-_MOST_STARTS:]]
-        read.reading["rest"] = {"after": after, "details": json.dumps(details)}
+        read.reading["rest"] = {"after": after, "details": details}
 
 
 def _is_telling(lines: bytes) -> bool:

@@ -80,6 +80,7 @@ class Findings:
     awaits_whole_listing: bool = False
     has_set_aside: bool = False
     named: list[Named] = field(default_factory=list)
+    grown: list[Message] = field(default_factory=list)
     largest: Message = field(
         default_factory=dict
     )  # An unfinished part's details, with its "items".
@@ -97,6 +98,7 @@ class Findings:
         return Findings(
             **plain,  # type: ignore[arg-type]
             named=list(map(Named.parse, answer["named"])),
+            grown=answer["grown"],
             largest=details | {"items": int(largest["items"])} if largest else {},
         )
 

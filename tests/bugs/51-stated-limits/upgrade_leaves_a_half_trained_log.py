@@ -3,7 +3,6 @@ aside, so the rest is never trained. The control has half-trained files that nev
 
 Promise: docs/storage.md (Versions): what an earlier release stored goes on
 """
-# Open: lost data, with a warning.
 
 import json
 import os

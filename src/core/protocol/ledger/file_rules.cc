@@ -273,7 +273,8 @@ class Judge {
 void CheckReading(const pb::Reading& reading, bool has_log) {
   const pb::Source& file = reading.part().source();
   CheckPart(reading.part());
-  const size_t details = std::max(file.details().size(), reading.rest().details().size());
+  const size_t details = std::max({file.details().size(), reading.rest().details().size(),
+                                   reading.former().grown_details().size()});
   if (file.path().empty() ||
       file.path().size() + details + reading.fault().size() > kMaxTextBytes) {
     throw InvalidArgument(

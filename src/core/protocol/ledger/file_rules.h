@@ -2,8 +2,8 @@
 //
 // A file is the hash of its bytes. Known bytes are never taken again. Other bytes at a known path,
 // or with a known opening, are set aside, and are then known. A file with a fault leaves no record.
-// Only the operator overrides (named_files.h). A file that is taken, and begins with all of another,
-// is trained from where that ends.
+// Only the operator overrides (named_files.h). A file that is taken, and begins with all of
+// another, is trained from where that ends.
 //
 // A source with a log needs none of them: its parts are taken if they start at the pass's cursor.
 #pragma once

@@ -103,6 +103,10 @@ std::string FormerKindOf(const pb::PassRecord& pass) {
   return pass.places().empty() ? "" : "text";
 }
 
+bool MayBeGrowth(const pb::Origin& origin) {
+  return origin.has_at_place() && !origin.packed() && !origin.twin();
+}
+
 pb::Part* BindFormerPart(pb::PassRecord& pass, const pb::Reading& reading) {
   const pb::FormerKeys& keys = reading.former();
   pb::Part* found = nullptr;
@@ -117,7 +121,11 @@ pb::Part* BindFormerPart(pb::PassRecord& pass, const pb::Reading& reading) {
   if (found == nullptr) return nullptr;
   pb::Source& source = *found->mutable_source() = reading.part().source();
   source.set_is_former(true);
-  if (MayRepeatAnother(pass, found->origin())) source.set_refusal(kMayRepeat);
+  if (!keys.grown_details().empty() && MayBeGrowth(found->origin())) {
+    source.set_details(keys.grown_details());
+  } else if (MayRepeatAnother(pass, found->origin())) {
+    source.set_refusal(kMayRepeat);
+  }
   return found;
 }
 

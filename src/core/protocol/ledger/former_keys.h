@@ -23,6 +23,8 @@ bool HasFormerKeys(const pb::PassRecord& pass);
 // "parquet" or "text", or empty if the old record does not say.
 std::string FormerKindOf(const pb::PassRecord& pass);
 
+// Whether the part is plain text that may go on from what lay at its path before.
+bool MayBeGrowth(const pb::Origin& origin);
 // Gives the file to the unfinished part that it was, if there is one, and returns that.
 pb::Part* BindFormerPart(pb::PassRecord& pass, const pb::Reading& reading);
 // Whether the pass has had the file, finished or not.

@@ -130,6 +130,7 @@ void DescribeOpenParts(const pb::PassRecord& pass, uint64_t first_unsaved, pb::F
     if (part.has_set_aside()) findings.set_has_set_aside(true);
     if (EndOf(part) <= first_unsaved) continue;
     findings.set_open_parts(findings.open_parts() + 1);
+    if (!part.has_source() && MayBeGrowth(part.origin())) *findings.add_grown() = part.origin();
     if (part.has_source() && (largest == nullptr || part.items() > largest->items()))
       largest = &part;
   }
