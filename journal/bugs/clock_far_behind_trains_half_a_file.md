@@ -7,8 +7,7 @@ drifts, or that was set to another zone's time, is easily further behind.
 
 **Fix.** The margin is a day. So a loop that finds new text from the last day waits ten seconds for it.
 
-**Open.** A clock that was reset is further behind still. The time of a file's last change comes from the same clock, and
-asking the server for its time takes a write to a folder that may be read-only. Only a rest for all text would be proof, and
-that adds ten seconds to every first loop.
+**What is left.** [A clock that was reset](reset_clock_trains_half_a_file.md) is further behind still. The time of a file's last change
+comes from the same clock, and asking the server for its time takes a write to a folder that may be read-only.
 
-**Tests.** `clock_far_behind_trains_half_a_file.py` in tests/bugs, and `reset_clock_trains_half_a_file.py`, which is open.
+**Test.** `clock_far_behind_trains_half_a_file.py` in tests/bugs.

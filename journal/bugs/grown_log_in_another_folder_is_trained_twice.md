@@ -1,5 +1,7 @@
 # A grown log in another folder was trained twice
 
-See [delaycompress_trains_whole_log_twice.md](delaycompress_trains_whole_log_twice.md).
+**Found by** an independent test of the passes over files. Each run fetched a short log into a fresh folder, and trained its old lines again.
 
-**Since 0.8.0** [a file is the hash of its bytes](../file-identity.md). The script is open. Outside the contract, and trained again.
+The cause and the fix are those of [the rotated log](rotated_log_trained_twice.md).
+
+**Test.** The script of this name.

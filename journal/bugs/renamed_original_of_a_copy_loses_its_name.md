@@ -1,11 +1,13 @@
-# The renamed original of a set-aside copy was not known by its new name
+# Parquet that moved into a partition was trained again
 
-**Found by** an independent test of the fix of [renamed_parquet_is_refused_on_a_mirror](renamed_parquet_is_refused_on_a_mirror.md), which caused it.
+**Found by** an independent test of the fix of [renamed_parquet_is_refused_on_a_mirror](renamed_parquet_is_refused_on_a_mirror.md).
 
-**Cause.** The ledger did not remember a name that might be the copy's on another host. The original's might be too.
+**Cause.** Since 0.8.0 [a file's hash](../file-identity.md) covers its partition.
 
-**Fix.** That rule is undone. The mirror [no longer needs it](parquet_renamed_by_copying_stays_aside.md).
+**Fix.** The files of one table have the same keys, so equal bytes with more keys are the same file in a new layout. A worker asks the job for
+the hashes that the file would have without its last keys, and sends a known one as an alias, unless an equal file still lies in
+another partition. The move is named as a copy, and can be admitted.
 
-**Test.** The script of this name.
+**Cost.** One more question for each claim of Parquet files.
 
-**Since 0.8.0** [a file is the hash of its bytes](../file-identity.md). The script is open. A new file by rule 1, and trained again with its new column.
+**Tests.** The script of this name, and `test_half_trained_parquet_goes_on_in_another_partition`.

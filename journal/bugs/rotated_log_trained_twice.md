@@ -1,12 +1,24 @@
-# A rotated log was trained again
+# A short log that grew and was rotated was trained again
 
-**Found by** an independent test of the passes over files. The new log came to rest before the old one, and 1,000 lines were
-trained twice.
+**Found by** an independent test of the passes over files. 1,000 lines were trained twice.
 
-**Cause.** The new log overwrote the only record of the old one.
+**Cause.** Since 0.8.0 [a file is the hash of its bytes](../file-identity.md), and text with under 4 KiB after its first line has
+no opening. So nothing tied the grown log to the short one.
 
-**Fix.** See [the account of rotated logs](rotated_log_loses_lines.md).
+**Fix.** The hash of the short file is that of the grown one's first bytes. A worker fetches the hashes of the pass's short files,
+and compares each start of a new file with them. The part then leaves those lines out, and an event says so. If the short file was
+half trained, it goes on from the grown one. Lines that were only set aside are not left out. Passes of 0.8.0 have these hashes too.
 
-**Test.** `rotated_log_trained_twice.py` in tests/bugs.
+| rejected | why |
+|---|---|
+| A shorter opening | Files that share a banner would be stopped |
+| To set the grown file aside | One file with nothing but a banner would stop all later ones |
+| To send each start's hash to the ledger | Up to 32 KiB for each file, in rounds and in the pass's record |
 
-**Since 0.8.0** [a file is the hash of its bytes](../file-identity.md). The script is open. Outside the contract, and trained again.
+**Cost.** Once a pass has a short file, each first read takes up to 4,096 more small hashes, and each survey that reads fetches 16 bytes
+for each short file.
+
+**What is left.** A start with under 32 bytes of different rows may be chance, and is trained again. So is a file that the job took
+only after the survey had asked.
+
+**Tests.** The script of this name, and tests/python/test_file_kin.py.

@@ -1,15 +1,15 @@
-# A wide log that 0.8.0 trained is trained again if it grows and moves
+# A wide log that 0.8.0 trained was trained again if it grew and moved
 
 **Found by** an independent test of the fixes to the data sources, before their release.
 
 **Cause.** An opening now [has the whole second line](k11_files_with_wide_rows_are_set_aside.md). Where that line has over
-4 KiB, it never matches the opening that 0.8.0 stored.
+4 KiB, it never matched the opening that 0.8.0 stored.
 
-**Open.** Reading the file again would not help, since `KnownFiles::Note` keeps a known file's opening. A reading has one
-opening, which the job both looks up and stores, so sending the old one would bring back the old bug. That was worse: it left
-files that keep the contract untrained in plain use. The fix to try is a second opening in `Source`, which the ledger looks up
-and never stores. Until then, keep such a file out of the pass if it changes and is renamed.
+**Fix.** A worker asks the job for the files with 0.8.0's opening. If there are any, it sends that opening, and the file is set
+aside. Where several of the file's own rows begin with those 4 KiB, they prove nothing, so it must also begin with all of such a file.
 
-The script hashes as 0.8.0 did in its first loop. The bug first showed with that release itself.
+**Rejected.** To have the ledger look up both openings. A pass of 0.8.0 over one-hot rows would then go on setting each new file aside.
 
-**Test.** `upgrade_forgets_how_wide_text_began.py` in tests/bugs.
+**Cost.** One question for each wide file, and a second read of those with a shared start in a pass that 0.8.0 began.
+
+**Tests.** The script of this name, and `test_wide_text_that_0_8_0_took_is_known_when_it_has_grown`.

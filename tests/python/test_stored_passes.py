@@ -1,6 +1,7 @@
 """Passes over files that release 0.7.0 stored go on. See tests/formats/record_passes.py."""
 
 import gzip
+import itertools
 import json
 import lzma
 import os
@@ -43,6 +44,8 @@ class Stored:
 def stored(up, tmp_path, monkeypatch):
     (folder := tmp_path / "stored").mkdir()
     monkeypatch.chdir(folder)
+    # Or a copy may get the recorded time of its original, and be known by that.
+    monkeypatch.setattr("record_passes.TIMES", itertools.count(1_710_000_000))
     subprocess.run(["tar", "-xf", FORMATS / "passes-0.7.0.tar.xz"], check=True)
     cluster = up(shards=1, replicas=1)
     paceline.restore("checkpoint", cluster.job)
@@ -171,8 +174,7 @@ def test_a_copy_stays_aside_until_it_is_admitted(stored):
 
 
 def test_the_half_trained_growth_of_a_log_goes_on(stored):
-    before = json.loads(Path("expected.json").read_text())["trained"]["log"]
-    assert sorted(before + stored.train("log")) == list(range(400))
+    assert sorted(stored.trained["log"] + stored.train("log")) == list(range(400))
     assert not stored.warnings("log")
 
 

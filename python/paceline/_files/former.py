@@ -71,9 +71,8 @@ def start_of_growth(path: Path, origins: list[Message]) -> int:
         is_start = items <= size and _number(mark_of(path, items)) == int(extent["mark"])
         return items if is_start else 0
 
-    at_place = own[0]["at_place"]
-    least = shared(at_place)
-    most = max(map(shared, [at_place, own[0].get("at_inode", at_place), *own[0]["kin"]]))
+    extents = [own[0][key] for key in ("at_place", "at_inode") if key in own[0]] + own[0]["kin"]
+    least, most = shared(own[0]["at_place"]), max(map(shared, extents))
     if not least or most == size or least < most < _OPENING_BYTES:
         return 0
     with path.open("rb") as file:
