@@ -83,6 +83,23 @@ TEST_F(SlowMachine, ThatKeepsStallingDoesNotAwaitALostWorkerForGood) {
   EXPECT_GT(SavedIn(5s), 0);
 }
 
+TEST_F(SlowMachine, ThatIsSlowOnlyToTakePushesInLosesItsPrimary) {
+  Start(4);
+  const Peer slow = job_->replica(0, 0).peer();
+  ASSERT_EQ(job_->Primary(0).peer(), slow);
+  job_->network().set_filter([&](const Process&, const Process& to, const Message& message) {
+    const bool is_slice = message.envelope.has_stage() && !message.payload.empty();
+    return is_slice && to.peer() == slow ? Network::Verdict::kHold : Network::Verdict::kPass;
+  });
+  for (int turn = 0; turn < 30; ++turn) {
+    RunFor(200ms);
+    job_->network().ReleaseHeld();
+  }
+  EXPECT_NE(job_->Primary(0).peer(), slow);
+  EXPECT_EQ(deaths(), 0);
+  ExpectWarning("host0 is much slower than other servers: its link or cores are slow to move data");
+}
+
 TEST_F(SlowMachine, KeepsItsRolesIfAllStutter) {
   Start(4);
   for (size_t machine = 0; machine < plan_.replicas; ++machine) Stutter(machine);
