@@ -23,8 +23,9 @@ class Intake : public testing::Test {
   bool IsFitAfter(int spans, Effort first, Effort others) {
     for (; spans > 0; --spans) {
       for (size_t machine = 0; machine < totals_.size(); ++machine) {
-        totals_[machine].time += (machine == 0 ? first : others).time;
-        totals_[machine].bytes += (machine == 0 ? first : others).bytes;
+        const Effort effort = std::array{first, others, last_.value_or(others)}[machine];
+        totals_[machine].time += effort.time;
+        totals_[machine].bytes += effort.bytes;
         Meters meters;
         AddMeter(task_, totals_[machine], meters);
         health_.OnMeters(NodeOn(machine), meters);
@@ -38,6 +39,7 @@ class Intake : public testing::Test {
   static constexpr Effort kUsual{20ms, 1000};
   static constexpr Effort kSlow{500ms, 1000};
   pb::Meter::Task task_ = pb::Meter::TAKE_IN;
+  std::optional<Effort> last_;  // If the last machine is unlike the second.
 
  private:
   sim::IdleHost host_;
@@ -78,6 +80,15 @@ TEST_F(Intake, ThatIsSlowAgainMustBeWellForTwiceAsLong) {
   EXPECT_FALSE(IsFitAfter(6, kSlow, kUsual));
   EXPECT_FALSE(IsFitAfter(11, kUsual, kUsual));
   EXPECT_TRUE(IsFitAfter(1, kUsual, kUsual));
+}
+
+// It is then near only to the member on its own machine.
+TEST_F(Intake, ACoordinatorThatIsFarAwayBlamesNoMemberOfEtcd) {
+  task_ = pb::Meter::ETCD_ANSWER;
+  last_ = {5ms};
+  EXPECT_TRUE(IsFitAfter(100, {350ms}, {350ms}));
+  EXPECT_TRUE(IsFitAfter(100, {450ms}, {430ms}));
+  EXPECT_FALSE(IsFitAfter(100, {350ms}, {5ms}));
 }
 
 class Probe : public Intake, public testing::WithParamInterface<pb::Meter::Task> {

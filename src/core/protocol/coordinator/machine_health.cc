@@ -192,16 +192,21 @@ std::optional<double> MachineHealth::Allowance(const Machine& one, const Machine
 }
 
 // A slow sender keeps a few machines busy at a time, so a median would call each slow in turn.
+// But etcd's answers are timed from here, and if this machine is far away, only its own member's
+// come soon. So a member is compared with the slowest of the others.
 std::optional<double> MachineHealth::UsualShare(const Machine& machine, Task task) const {
   double sum = 0;
+  double most = 0;
   int others = 0;
   for (const Machine& other : std::views::values(machines_)) {
     const std::optional<double> allowance = Allowance(machine, other, task);
     if (!allowance) continue;
     sum += *allowance * other.tasks[task].share;
+    most = std::max(most, other.tasks[task].share);
     if (++others == kMostCompared) break;
   }
-  return others > 0 ? std::optional(sum / others) : std::nullopt;
+  if (others == 0) return std::nullopt;
+  return task == pb::Meter::ETCD_ANSWER ? most : sum / others;
 }
 
 Evidence MachineHealth::Compare(Machine& machine, Task task) {
