@@ -25,6 +25,20 @@ std::string RosterFlag(const std::vector<EtcdMemberSpec>& members) {
   return fmt::format("--initial-cluster={}", fmt::join(entries, ","));
 }
 
+// Etcd 3.6 has renamed it, and 3.7 refuses the old name. A build may bundle any of them.
+std::string FlagToTakeAnyPeerAddress() {
+  const std::string name = "peer-skip-client-san-verification";
+  static const bool kIsRenamed =
+      Process::Spawn({.arguments = {"/bin/sh", "-c",
+                                    R"(case $("$0" --help 2>&1) in *--"$1"*) ;; *) exit 1; esac)",
+                                    PacelineProgram(kEtcdProgram), name},
+                      .inherit_environment = false,
+                      .output = "/dev/null",
+                      .owned = false})
+          .Wait() == 0;
+  return (kIsRenamed ? "--" : "--experimental-") + name;
+}
+
 std::vector<std::string> CommandLine(const Job& job, const EtcdMemberSpec& member) {
   // etcd opens these again and again, so they must stay right if a local cluster's folder is
   // renamed, or a host's is replaced.
@@ -48,7 +62,7 @@ std::vector<std::string> CommandLine(const Job& job, const EtcdMemberSpec& membe
       "--strict-reconfig-check=false",
       // The authority is this etcd's alone, and a host may call from an address other than its
       // name's.
-      "--experimental-peer-skip-client-san-verification",
+      FlagToTakeAnyPeerAddress(),
       // On a busy machine it warns of every late heartbeat.
       "--logger=zap", "--log-level=error"};
   for (const char* side : {"--", "--peer-"}) {
