@@ -8,15 +8,31 @@
 
 #include "core/protocol/ledger/meetings.h"
 #include "core/protocol/ledger/settings.h"
+#include "core/protocol/timing/replication.h"
 #include "core/protocol/timing/views.h"
 #include "core/protocol/timing/workers.h"
 #include "core/protocol/wire/fleet_size.h"
 
 namespace paceline {
+namespace {
+
+// In all, within one silence or wait, however many stalls and cuts that spans.
+constexpr Duration kMostTimeToReconnect = 2 * timing::kLongestStall;
+static_assert(kMostTimeToReconnect > timing::kLongestStall + timing::kWorkerTakeoverGrace);
+
+}  // namespace
 
 ClientRoster::ClientRoster(Host& host, const Ledger& ledger, Hearing& hearing)
     : host_(host), ledger_(ledger), hearing_(hearing) {
   hearing_.ExcuseFor(ForFleet(timing::kWorkerTakeoverGrace, ledger.live().size()));
+}
+
+ClientRoster::~ClientRoster() {
+  hearing_.carried().clear();
+  for (const auto& client : clients_) {
+    if (client->beat.has_worker())
+      hearing_.carried()[client->peer] = hearing_.attended() - client->attended;
+  }
 }
 
 Client* ClientRoster::OnBeat(Sender from, pb::ClientBeat beat, Peer via) {
@@ -104,6 +120,7 @@ void ClientRoster::OnDisconnect(Peer peer) {
 void ClientRoster::MarkHeard(Client& client) const {
   client.heard = host_.Now();
   client.listened = hearing_.listened();
+  client.attended = hearing_.attended();
 }
 
 Duration ClientRoster::NoticeableSilence() const {
@@ -111,12 +128,19 @@ Duration ClientRoster::NoticeableSilence() const {
 }
 
 Duration ClientRoster::Silence(const Client& client) const {
-  return std::min(hearing_.listened() - client.listened, hearing_.heard_until() - client.heard);
+  const Duration unexcused =
+      std::min(hearing_.listened() - client.listened, hearing_.heard_until() - client.heard);
+  return std::max(unexcused, BeyondExcuse(hearing_.attended() - client.attended));
+}
+
+Duration ClientRoster::BeyondExcuse(Duration attended) const {
+  return attended - ForFleet(kMostTimeToReconnect, ledger_.live().size());
 }
 
 // If several workers have fallen silent and not one is heard, the way to them has more likely
 // failed than they all have. Nobody is there to gain by their deaths either.
 void ClientRoster::ExcuseCommonSilence() {
+  hearing_.set_workers_cut_off(false);
   const Time lately = host_.Now() - NoticeableSilence();
   Time last_heard;
   size_t silent_members = 0;
@@ -127,7 +151,10 @@ void ClientRoster::ExcuseCommonSilence() {
     if (!client->quit && IsMember(*client)) ++silent_members;
   }
   const Duration longest = FromSeconds(ledger_.state().settings().start_timeout());
-  if (silent_members > 1 && host_.Now() - last_heard < longest) hearing_.ExcuseSince(last_heard);
+  const bool is_common = silent_members > 1 && host_.Now() - last_heard < longest;
+  if (is_common) hearing_.ExcuseSince(last_heard);
+  const bool none_has_come = last_heard == Time() && ledger_.live().size() > 1;
+  hearing_.set_workers_cut_off(is_common || none_has_come);
 }
 
 void ClientRoster::DropSilent() {
@@ -225,6 +252,8 @@ Client& ClientRoster::Of(const pb::WorkerRecord& worker) {
   if (Client* known = Find(worker.session())) return *known;
   Client& client = FindOrAdd(worker.session());
   MarkHeard(client);
+  if (const auto silence = hearing_.carried().extract(client.peer))
+    client.attended -= silence.mapped();
   client.beat.mutable_worker()->set_name(worker.name());
   return client;
 }

@@ -30,6 +30,7 @@ struct Client {
   pb::ClientBeat beat;  // The latest.
   Time heard;
   Duration listened{};               // Hearing::listened() at that time.
+  Duration attended{};               // Likewise.
   Version met_at = 0;                // The ledger's, when it first spoke or spoke again.
   std::optional<Time> seen_sending;  // By another, while it was silent here.
   Time in_pass_since;                // Its first beat that named its present pass.
@@ -60,6 +61,7 @@ struct Client {
   };
   std::optional<Time> waited_on_since;
   Clock waited_on_at = 0;
+  Duration wait_attended{};  // Of that wait, while neither a server nor a transfer held it up.
   Task task;
   Duration time_on_task{};     // Less any in which it waited for the job.
   Duration longest_silence{};  // Of late: it fades.
@@ -115,6 +117,9 @@ class ClientRoster {
   using Steps = std::span<const pb::Step* const>;
 
   ClientRoster(Host& host, const Ledger& ledger, Hearing& hearing);
+  ~ClientRoster();
+  ClientRoster(const ClientRoster&) = delete;
+  ClientRoster& operator=(const ClientRoster&) = delete;
 
   // Null if the beat is out of date. Throws InvalidArgument for a step that the ledger forbids.
   Client* OnBeat(Sender from, pb::ClientBeat beat, Peer via = 0);
@@ -151,6 +156,8 @@ class ClientRoster {
   bool IsPresent(const Client& client) const;
   // Since its last beat, less any time in which it could not have been heard.
   Duration Silence(const Client& client) const;
+  // What is left of a span of Hearing::attended(), after the most that stalls and cuts can excuse.
+  Duration BeyondExcuse(Duration attended) const;
   // The steps that the ledger would admit now, in order.
   Steps OfferedSteps(const Client& client) const;
   // Those of them that are not held back for a group.

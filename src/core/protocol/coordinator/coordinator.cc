@@ -49,6 +49,7 @@ void Coordinator::OnMessage(Sender from, Message message) {
 
 void Coordinator::OnClientBeat(Sender from, Message message) {
   pb::ClientBeat& beat = *message.envelope.mutable_client_beat();
+  hearing_.carried().erase(from.peer);
   if (sequencer_) return sequencer_->OnClientBeat(from, std::move(message.envelope));
   if (recovery_) return recovery_->ExplainDelay(from.peer);
   strays_.OnBeat(from.peer, beat, host_.Now());
@@ -198,6 +199,7 @@ void Coordinator::FollowGeneration() {
     recovery_.reset();
     roster_.EndEra();
   }
+  if (keeper_.record().holder() != config_.name) hearing_.carried().clear();
   if (roster_.Follow(keeper_.record()) && sequencer_) sequencer_->OnSlotsChanged();
   if (recovery_ && recovery_->amended_record()) {
     host_.Log("etcd's commit record is out of date, and the replicas restore it");

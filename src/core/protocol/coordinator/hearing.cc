@@ -12,6 +12,8 @@ void Hearing::Tick() {
   const Time majority_due = replicas_.MajorityHeard() + timing::kReplicaBeatOverdue;
   const Time until = std::max(heard_until_, std::min(replicas_.last_heard(), majority_due));
   listened_ += std::max<Duration>(until - std::max(heard_until_, excused_until_), 0s);
+  if (!workers_cut_off_)
+    attended_ += std::max<Duration>(until - std::max(heard_until_, deaf_until_), 0s);
   heard_until_ = until;
   if (host_.Now() - until > timing::kReplicaSilence - timing::kReplicaBeatOverdue) {
     ExcuseSince(until);
@@ -20,6 +22,7 @@ void Hearing::Tick() {
 
 // A connection tries again ever more rarely, until it is given up and made anew.
 void Hearing::ExcuseSince(Time since) {
+  deaf_until_ = host_.Now();
   ExcuseFor(std::min(host_.Now() - since, timing::kLongestStall));
 }
 

@@ -77,6 +77,7 @@ WorkerWatch::WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients
 void WorkerWatch::Review(bool servers_at_fault) {
   const Time since =
       std::max(std::exchange(reviewed_, host_.Now()), clients_.hearing().excused_until());
+  const Duration attended_before = std::exchange(attended_, clients_.hearing().attended());
   fleet_.Review();
   complaints_.Review(clients_, servers_at_fault);
   servers_at_fault_ = servers_at_fault;
@@ -92,7 +93,8 @@ void WorkerWatch::Review(bool servers_at_fault) {
   size_t count = 0;
   for (size_t i = 0; i < workers.size(); ++i) {
     const auto [record, client, clock] = workers[i];
-    RunTimers(workers[i], waited_on[i], awaited_transfers, std::min(since, host_.Now()));
+    RunTimers(workers[i], waited_on[i], awaited_transfers, std::min(since, host_.Now()),
+              attended_ - attended_before);
     const bool stalled = HasStalled(workers[i], pushers);
     client->asked_to_park = stalled && workers[i].beat().activity() != Beat::IN_STEP;
     Sentence(*client, record->member(), Judge(workers[i], stalled));
@@ -199,7 +201,7 @@ std::vector<bool> WorkerWatch::FindWaitedOn(const std::vector<Worker>& workers) 
 // gets no answer. If it does, a little of their wait counts, so that reads without end or a
 // trickling link do not hold them for ever. Transfers that share a link share that too.
 void WorkerWatch::RunTimers(const Worker& worker, bool waited_on, size_t awaited_transfers,
-                            Time since) {
+                            Time since, Duration attended) {
   Client& client = *worker.client;
   const Beat& beat = worker.beat();
   const bool is_new = client.judged_as != worker.record->member();
@@ -208,9 +210,12 @@ void WorkerWatch::RunTimers(const Worker& worker, bool waited_on, size_t awaited
   const bool resumes = client.task.second == Beat::PAUSED && beat.activity() != Beat::PAUSED;
   // The push of one that is awaited to rejoin moves no clock, and is progress all the same.
   const bool went_on = worker.record->awaited() && client.task.first != beat.totals().steps();
+  const bool is_new_wait = !client.waited_on_since || client.waited_on_at != worker.clock;
+  if (!servers_at_fault_ && !in_transit) client.wait_attended += attended;
+  if (is_new_wait) client.wait_attended = {};
   if (is_new || resumes || went_on || !waited_on) {
     client.waited_on_since.reset();
-  } else if (!client.waited_on_since || client.waited_on_at != worker.clock || servers_at_fault_) {
+  } else if (is_new_wait || servers_at_fault_) {
     client.waited_on_since = host_.Now();
     client.waited_on_at = worker.clock;
   } else if (in_transit && !client.complains_since) {
@@ -231,9 +236,9 @@ void WorkerWatch::RunTimers(const Worker& worker, bool waited_on, size_t awaited
 }
 
 Duration WorkerWatch::Waited(const Client& client) const {
-  return client.waited_on_since
-             ? host_.Now() - std::max(*client.waited_on_since, clients_.hearing().excused_until())
-             : 0s;
+  if (!client.waited_on_since) return 0s;
+  const Time since = std::max(*client.waited_on_since, clients_.hearing().excused_until());
+  return std::max(host_.Now() - since, clients_.BeyondExcuse(client.wait_attended));
 }
 
 // The more it would cost to go on without a worker, the longer it gets.

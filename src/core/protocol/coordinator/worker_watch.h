@@ -65,7 +65,8 @@ class WorkerWatch {
   std::vector<Worker> Gather();
   std::string DescribeHang(const std::vector<Worker>& workers) const;
   std::vector<bool> FindWaitedOn(const std::vector<Worker>& workers) const;
-  void RunTimers(const Worker& worker, bool waited_on, size_t awaited_transfers, Time since);
+  void RunTimers(const Worker& worker, bool waited_on, size_t awaited_transfers, Time since,
+                 Duration attended);
   bool HasStalled(const Worker& worker, const Pushers& pushers) const;
   Verdict Judge(const Worker& worker, bool stalled) const;
   std::string JudgeSilence(const Client& client) const;
@@ -85,6 +86,7 @@ class WorkerWatch {
   Usher usher_;
   Complaints complaints_;
   Time reviewed_;
+  Duration attended_ = clients_.hearing().attended();  // At that time.
   bool servers_at_fault_ = false;
   bool needs_recount_ = false;
   std::string waiting_for_;
