@@ -1,0 +1,44 @@
+"""One of three hosts restarts, and a second vanishes just as the first one's member of etcd starts.
+Two machines run, but no step is saved for about 14 s. With --sooner the second vanishes as that
+member is being added, and the job waits for `go-on`. In the control the first is whole by then.
+
+Promise: docs/promises.md: the job goes on while a majority of etcd and of each shard runs
+"""
+
+# Open: stall.
+# Variants: --sooner
+import sys
+import time
+from pathlib import Path
+
+from rig import Rig
+from verdict import CONTROL, conclude, need, wait_until
+
+MOMENT = "joins etcd" if "--sooner" in sys.argv else "started etcd"
+
+
+def main():
+    rig = Rig(servers=3, machines=1, init="--shards 1")
+    rig.cli("set", "silent_timeout=60", "idle_timeout=60")
+    rig.worker("m0", "w", floats=1000)
+    wait_until(lambda: rig.acks(["w"]), "first steps")
+    rig.off("s0")
+    time.sleep(2)
+    Path("s0.log").write_text("")
+    rig.start("s0")
+    due = time.monotonic() + 120
+    while MOMENT not in Path("s0.log").read_text():
+        need(time.monotonic() < due, "the first host's return")
+        time.sleep(0.002)
+    if CONTROL:
+        wait_until(rig.well, "a whole job")
+    rig.cut(["s1"], rig.hosts)
+    rig.off("s1")
+    before = len(rig.acks(["w"]))
+    if rig.until(lambda: len(rig.acks(["w"])) > before + 3, 60 if CONTROL else 6):
+        return False
+    print("no step is saved. The job waits for:", rig.status().get("waiting_for"))
+    return True
+
+
+conclude(main)
