@@ -17,7 +17,7 @@ unless a run is named.
 | `test_a_layer_that_a_batch_does_not_use`, `test_a_pause_amid_a_step`, and two scripts of daily edits | They avoid or accept a new refusal | They pinned habits that are now refused |
 | The refusal of a scoring loop with no `scheduler=[]` | It is gone, and `test_loop_scoring.py` checks that no schedule moves | The random programs no longer score with `scheduler=[]` |
 | `slow_machine_keeps_its_roles` and `etcd_member_ignores_changed_job_file` | With their fixes, they waited 120 s for 25, and 90 s for 15 | 25 s and 15 s are back, and both pass with the system unchanged |
-| `link_watch_test.cc`, and two mutants of `SpeedWatch` | They went with their code | `Relayed.*` has the long cut that heals, the short cut and the restart, on real sockets, and `Spliced.*` the copying. No mutant covers a primary that is slow to take pushes in |
+| `link_watch_test.cc`, and two mutants of `SpeedWatch` | They went with their code | `Relayed.*` has the long cut that heals, the short cut and the restart, on real sockets, and `Spliced.*` the copying. The mutant of slow pushes is back, and `SlowMachine.ThatIsSlowOnlyToTakePushesInLosesItsPrimary` notices it. The other removed an exception that no longer exists |
 | The simulator's client oracle, and the audit's wanderer | They accept the refusal of a stop that extends another | **Weaker,** since they do not check that it was due |
 
 ## The audit's rule for expiry was wrong

@@ -45,12 +45,16 @@ def cli(*words):
     subprocess.run(["paceline", *words, "--job", "job"], check=True, stdout=subprocess.DEVNULL)
 
 
+def start_node(role, name):
+    return subprocess.Popen(["paceline", role, "--job", "job", "--name", name])
+
+
 def start_coordinator():
     Path("job").mkdir()
     Path("job/job.toml").write_text(JOB_FILE)
     subprocess.Popen(ETCD.split(), stderr=subprocess.DEVNULL)
-    subprocess.Popen("paceline server --job job --name shard0".split())
-    coordinator = subprocess.Popen("paceline coordinator --job job --name coordinator0".split())
+    start_node("server", "shard0")
+    coordinator = start_node("coordinator", "coordinator0")
     cli("found")
     return coordinator.pid
 
