@@ -190,7 +190,7 @@ What it found:
 | Steps were acknowledged up to 41 ms after etcd had lost its majority, since a round that every replica had logged did not wait for it. The manual had gained an exception to P7 for that | The rule was kept, and that path was removed |
 | A follower's `wait` did not name the shard that had no majority | Fixed |
 | A server that led two of three shards was cut from all workers, and nothing was saved for 16 s, until the cut healed. The complaints passed for an overload | Fixed in `1a4e8e7`. Only a look at the gaps between saved steps showed it: the judge excused every client that was cut from a server, and no longer does |
-| For half a second after the coordinator was killed in a shard's outage, waits named the coordinator and not the shard | Now among P5's limits. The rule is unchanged, so it can still raise this alarm |
+| For half a second after the coordinator was killed in a shard's outage, waits named the coordinator and not the shard | [Fixed](bugs/calls_outlast_their_timeouts.md) |
 | In lockstep, a machine was cut off after its four workers had pushed, and one of them was evicted. The other three were silent for 8 s without being declared dead, and the rest waited until the cut healed | **Open**, and among the manual's limits. Seen once, at `1a4e8e7`. Probably their broken group holds their steps while they count as ready, so that nobody is thought to wait for them |
 | Clients get nowhere for 10 to 12 s when a shard comes back with two old disks | The job must stay stopped for the 5 s until the third returns, which witnesses cannot see. The rule is unchanged, and these alarms were judged by hand |
 | A follower's `wait`, repeated with a timeout of 1 s, failed for 10 to 15 s on full links | Each repeat asks for a later version. The check was replaced: a follower's freshness must now advance, within the same 10 s |

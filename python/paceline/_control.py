@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -11,7 +12,7 @@ from typing import Any, Literal
 
 from paceline import _convert, _unsaved
 from paceline._convert import JobPath
-from paceline._errors import Error, InvalidArgument
+from paceline._errors import Error, InvalidArgument, Unavailable
 from paceline._loop_ends import note_own_rollback
 
 ModeOrBound = str | int  # "lockstep", "async", "auto", "auto:2-6" or a bound.
@@ -19,6 +20,7 @@ Report = dict[str, Any]
 
 _PROGRAM = str(resources.files("paceline") / "bin" / "paceline")
 _BAD_USAGE = 2
+_TIMED_OUT = re.compile(r"^paceline: (timed out waiting|waited \d+ s for) ", re.MULTILINE)
 
 
 @contextlib.contextmanager
@@ -210,4 +212,6 @@ def _check(exit_code: int, errors: str) -> None:
         sys.stderr.write(errors)
         return
     message = errors.strip().removeprefix("paceline: ") or f"paceline ended with code {exit_code}"
-    raise InvalidArgument(message) if exit_code == _BAD_USAGE else Error(message)
+    if exit_code == _BAD_USAGE:
+        raise InvalidArgument(message)
+    raise Unavailable(message) if _TIMED_OUT.search(errors) else Error(message)

@@ -1,6 +1,7 @@
 """Keeps a pass supplied with its source's parts, and makes a loop wait when it has run dry."""
 
 import sys
+import threading
 import time
 import weakref
 from collections.abc import Iterable
@@ -8,10 +9,10 @@ from contextlib import AbstractContextManager, ExitStack
 from functools import partial
 from typing import Protocol
 
-from paceline._errors import InvalidArgument
+from paceline._errors import InvalidArgument, Unavailable
 from paceline._files.options import FilePass
 from paceline._files.source import Source
-from paceline._files.survey import Findings, Survey
+from paceline._files.survey import Exchange, Findings, Survey
 
 _POLL_SECONDS = 0.5
 _PEEK_SECONDS = 0.1
@@ -33,6 +34,25 @@ class Member(Protocol):
     def paused(self, timeout: float | None = None) -> AbstractContextManager[None]: ...
 
     def _survey(self, name: str, fingerprint: str, timeout: float | None, request: str) -> str: ...
+
+
+class _InTurn:
+    """The loop may ask while its survey waits for the job. Both then end by the same timeout."""
+
+    def __init__(self, exchange: Exchange) -> None:
+        self._exchange, self._lock = exchange, threading.Lock()
+        self._timed_out: Unavailable | None = None
+
+    def __call__(self, request: str) -> str:
+        earlier = self._timed_out
+        with self._lock:
+            if self._timed_out is not earlier:
+                raise Unavailable(str(self._timed_out))
+            try:
+                return self._exchange(request)
+            except Unavailable as error:
+                self._timed_out = error
+                raise
 
 
 class Supply:
@@ -80,7 +100,7 @@ class Supply:
             return
         name, worker = self._options.name, self._worker
         exchange = partial(worker._survey, name, self._source.fingerprint, self._timeout)
-        survey = Survey(exchange, lambda: worker.rolled_back_at, rollback, lost)
+        survey = Survey(_InTurn(exchange), lambda: worker.rolled_back_at, rollback, lost)
         survey.start(self._source.survey)
         # A loop that is left by `break` is only dropped.
         self._survey, self._halt, self._names_read = survey, weakref.finalize(self, survey.halt), 0

@@ -34,7 +34,8 @@ std::map<uint32_t, pb::Status> AskForSizes(Operator& job, Version version, Time 
     while (by_shard.contains(missing)) ++missing;
     if (missing == job.shards()) return by_shard;
     if (Time::clock::now() >= deadline) {
-      throw Unavailable(fmt::format("no replica of shard {} has given its tables' sizes", missing));
+      throw Unavailable(
+          fmt::format("timed out waiting for the tables' sizes from shard {}", missing));
     }
     std::this_thread::sleep_for(kRetryPause);
   }

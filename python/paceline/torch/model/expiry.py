@@ -33,9 +33,9 @@ class Expiry:
         self._expiring: dict[str, Table] = {}
         self._paddings: list[tuple[str, int]] = []
 
-    def scan(self) -> None:
+    def scan(self, timeout: float | None) -> None:
         """Asks the job, since `paceline table set` may have changed what the script declared."""
-        stored = self._worker.tables()
+        stored = self._worker.tables(timeout=timeout)
         self._expiring, self._paddings = {}, []
         for module in self._model.modules():
             weight, padding = table_of(module), vars(module).get("padding_idx")
@@ -46,10 +46,10 @@ class Expiry:
                     self._expiring[table] = weight
                     self._paddings += [] if padding is None else [(table, padding)]
 
-    def keep_alive(self, trained: Collection[str]) -> list[Part]:
+    def keep_alive(self, trained: Collection[str], timeout: float | None) -> list[Part]:
         """For each push: a zero gradient for the padding rows, which would else become random."""
         if self._frozen(trained):
-            self.scan()
+            self.scan(timeout)
             if frozen := self._frozen(trained):
                 raise InvalidArgument(
                     f"{frozen[0]} is not being trained, so all of its rows would expire. Give it "

@@ -2,7 +2,7 @@
 
 import weakref
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from typing import NamedTuple
 
 from torch import Tensor
@@ -75,12 +75,12 @@ class Mirror(Loader):
 
     # Steps.
 
-    def begin_loop(self) -> None:
+    def begin_loop(self, timeout: float | None) -> None:
         self.require_same_tensors()
         self.require_unchanged()
         self._require_copies_unchanged()
         require_trainable(self._layout.inventory)
-        self._expiry.scan()
+        self._expiry.scan(timeout)
 
     def begin(self, step: paceline.Step, timeout: float | None = None) -> None:
         with self._turn():
@@ -117,17 +117,20 @@ class Mirror(Loader):
         self._carried.undo()
 
     def keep_alive(self) -> list[Part]:
-        return self._expiry.keep_alive(self._trained)
+        return self._expiry.keep_alive(self._trained, self._timeout)
 
     @contextmanager
-    def aside(self, averaged: bool = False) -> Iterator[None]:
+    def aside(self, averaged: bool = False, timeout: float | None = None) -> Iterator[None]:
         """Puts an open step aside, and holds the model at one version, or at its average."""
         has_step, was_aside, was_averaged = self.step is not None, self.is_aside, self._is_averaged
         reloads = has_step or (averaged and not was_averaged)  # Which would drop a change.
         if reloads:
             self.require_unchanged()
+        if has_step and timeout is not None:  # To take the step up again would need the job too.
+            with self.within(timeout):
+                self._newest(averaged=False)
         try:
-            with self._turn():
+            with self._turn(), nullcontext() if timeout is None else self.within(timeout):
                 self.is_aside = True
                 if self.step is not None:
                     self._put_aside = _OpenStep(self.step, self.batch, self._carried.end_step())

@@ -76,6 +76,15 @@ class Description:
 
 
 @dataclass
+class _TimedReader:
+    observer: paceline.Observer
+    timeout: float | None
+
+    def read(self, queries: Any, /) -> paceline.Read:
+        return self.observer.read(queries, timeout=self.timeout)
+
+
+@dataclass
 class Stored:
     reader: Reader
     tables: Mapping[str, paceline.TableInfo]
@@ -97,7 +106,7 @@ class Stored:
         model = _description(observer, tables, timeout=timeout)
         # A new job is about to be described, which spares a whole fleet the listing.
         is_new = model is None and not observer.read({}, timeout=timeout).clock
-        return Stored(observer, tables, model, None if is_new else keys)
+        return Stored(_TimedReader(observer, timeout), tables, model, None if is_new else keys)
 
     @property
     def entries(self) -> dict[str, Shape]:

@@ -75,12 +75,14 @@ class Scorer(Served):
             pass
 
     def _pin_newest(self, timeout: float | None) -> Pin:
-        self._pin, pin = None, Pin(self._observer, timeout)
+        read_timeout = timeout
+        self._pin, pin = None, Pin(self._observer, timeout, read_timeout=lambda: read_timeout)
         if pin.version != self._loaded:
             self._watch.require_same_model(pin)
             self._loaded = None
             self._weights.load(pin)
             self._reads.forecast.forget_rows()
+        read_timeout = None  # Later reads are the model's, and not this call's.
         self._pin, self._loaded = pin, pin.version
         return pin
 

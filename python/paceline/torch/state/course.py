@@ -149,7 +149,7 @@ class Course:
             self.resume.begin_pass(pass_name)
         if not (is_new := not self._progress.is_taken_up(data)):
             self._progress.take_up(data)
-        self._mirror.begin_loop()
+        self._mirror.begin_loop(timeout)
         self._weighing.begin_loop(is_of_pass=pass_name is not None)
         with self._records.within(timeout):
             if is_new:
