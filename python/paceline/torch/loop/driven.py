@@ -8,12 +8,19 @@ from torch.optim.lr_scheduler import OneCycleLR
 
 from paceline._errors import InvalidArgument
 from paceline.torch.loop.overriding import original_class, override
-from paceline.torch.loop.schedulers import count_of, load_state, state_of, steps_of
+from paceline.torch.loop.schedulers import (
+    count_of,
+    has_other_formula,
+    load_state,
+    state_of,
+    steps_of,
+)
 
 Options = dict[str, Any]
 _TRAILS = "paceline_positions"
 _MAY_OVERRUN = "paceline_may_overrun"
 _WORKERS = "paceline_workers"
+_SIZES = "paceline_step_sizes"
 _RECENT_STEPS = 16  # A drop takes at most the job's `window`, which is 4 by default.
 
 
@@ -63,7 +70,7 @@ class Driven:
         self.calls = 0  # Of the script's to step(), since this was last set to 0.
         self.skips_a_call = False  # The next is for a step that a loop has counted already.
         self.courses: set[str] = set()  # In which loops of this process have placed it.
-        self._is_held = False
+        self._is_held = self._has_had_loop = False
         self._is_repeating = False  # The groups have the rates of a step before `_first`.
         self._course: str | None = None
         self._trail = _Trail()
@@ -90,6 +97,16 @@ class Driven:
     def position(self) -> int:
         return self._trail.position
 
+    def load_trails(
+        self, trails: dict[str, tuple[Any, ...]], renamed: Callable[[list[Options]], list[Options]]
+    ) -> None:
+        def loaded(trail: _Trail) -> tuple[Any, ...]:
+            at_end = trail.rates_at_end and renamed(trail.rates_at_end)
+            return trail.position, tuple(map(renamed, trail.recent)), at_end
+
+        self.trails = trails
+        self.trails = {course: loaded(_Trail(*it)) for course, it in self.trails.items()}
+
     def adopt(self, course: str, origin: int) -> None:
         """Release 0.7.0 kept no trails. The steps that it came with beyond `origin` are these."""
         self._note_if_unplaced()
@@ -110,6 +127,21 @@ class Driven:
                 "Optimizer(..., schedule='resized')"
             )
         setattr(self.scheduler, _WORKERS, workers)
+
+    def count_in(self, size: int, is_resized: bool, may_differ: bool) -> None:
+        """A script may let its batches grow, so a new size is wrong only with a new schedule."""
+        sizes = getattr(self.scheduler, _SIZES, [size])
+        is_new = not (size in sizes or may_differ or self._has_had_loop)
+        if is_new and (is_resized or has_other_formula(self.scheduler)):
+            raise InvalidArgument(
+                f"the saved {type(self.scheduler).__name__} has made {steps_of(self.scheduler)} "
+                f"steps of size {sizes[0]} (the batch times accumulate=). This launch has steps of "
+                f"size {size} and another schedule, which would be at the wrong place. Keep the "
+                "size, as by accumulate=2 for half the batch. Or, to go on from that step with the "
+                "saved periods, name the schedule, as in Optimizer(..., schedule='resized')"
+            )
+        self._has_had_loop = True
+        setattr(self.scheduler, _SIZES, sizes if size in sizes else [*sizes, size])
 
     def hold(self, course: str | None, on_call: Callable[[], None]) -> None:
         """From here on, only go_to() moves it, and the script's step() leads to `on_call`."""

@@ -106,8 +106,16 @@ class Loop(Iterator[Any]):
             with self._rig.mirror.blaming_rollback():
                 self.schedule.finish(is_replay, self._most_own_batches)
         self._rig.course.end_loop(self.source.timeout)
+        if self.schedule.plateaus_after_replay and self._is_verdict_due():
+            self.schedule.plateaus_after_replay = []
         self.close()
         self.is_finished = True
+
+    def _is_verdict_due(self) -> bool:
+        """Lightning comes only to a pass that its plateau has yet to judge. A script may not."""
+        source, course = self.source, self._rig.course
+        with course.within(source.timeout):
+            return source.counts_by_loop and course.resume.is_at_end_of(source.name or "")
 
     def _most_own_batches(self) -> int:
         return self._rig.course.most_own_batches(self._rig.workers, self.source.timeout)

@@ -12,10 +12,11 @@ from paceline import _convert
 from paceline._errors import InvalidArgument
 from paceline.torch.loop.driven import Driven, rates_of, set_rates
 from paceline.torch.loop.groups import Groups
-from paceline.torch.loop.operator_rates import NAMED
 from paceline.torch.loop.overriding import original_class
+from paceline.torch.loop.renaming import Renaming, bases_of
 from paceline.torch.loop.schedulers import (
     count_of,
+    has_other_periods,
     load_state,
     newest_of,
     schedulers_of,
@@ -23,6 +24,7 @@ from paceline.torch.loop.schedulers import (
     state_of,
     steps_of,
 )
+from paceline.torch.state.script_state import NAMED_CLIP
 
 
 def fleet_size(workers: int | None, worker: paceline.Worker) -> int:
@@ -32,6 +34,10 @@ def fleet_size(workers: int | None, worker: paceline.Worker) -> int:
     if not _convert.count("workers", workers):
         raise InvalidArgument("workers must be 1 or more")
     return workers
+
+
+def _counts_in(states: Sequence[Mapping[str, Any]]) -> list[Any]:
+    return [it.get("last_epoch") for it in states]
 
 
 class Rates:
@@ -52,6 +58,11 @@ class Rates:
         # By id, those made in an epoch, which a restart may skip: that, and their latest count.
         self._passing: dict[int, tuple[str, object]] = {}
         self.told = self.check(told)
+        self._named_clip: dict[str, Any] = {}  # What the script has brought to its first epochs().
+        self.resized: list[Any] = []  # Schedulers that were made with other periods than the job's.
+        self._is_loaded = False  # By the script.
+        for each in optimizers:
+            each.register_load_state_dict_post_hook(lambda _: setattr(self, "_is_loaded", True))
 
     @property
     def groups(self) -> list[dict[str, Any]]:
@@ -101,6 +112,7 @@ class Rates:
             each.skips_a_call = False
 
     def begin_epochs(self) -> None:
+        self._named_clip.setdefault(NAMED_CLIP, self._wrapper.clip_norm)
         others = [each for each in self.schedulers() if each not in self._lasting]
         self._lasting += [each for each in others if id(each) not in self._passing]
 
@@ -116,31 +128,45 @@ class Rates:
 
     def saved(self) -> dict[str, Any]:
         """Plain values, with a key for each thing that can change by itself."""
-        saved: dict[str, Any] = {"rates": self._options()}
+        saved: dict[str, Any] = {"rates": self._options(), **self._named_clip}
         saved["clip_norm"] = self._wrapper.clip_norm
         for key, each in self._by_key().items():
             driven = self._driven.get(id(each))
-            saved[key] = state_of(each), {} if driven is None else driven.trails
+            saved[key] = state_of(each), driven.trails if driven else {}, bases_of(self.groups)
         return saved
 
     def restore(self, saved: Mapping[str, Any]) -> None:
+        """A rate or a clip_norm that this launch has named anew replaces that of the saver."""
+        options = self._tables.upgraded(self.groups, saved.get("rates", []))
         for key, each in self._by_key().items():
-            if key not in saved:
-                continue
-            state, trails = saved[key]
-            load_state(each, state)
-            if trails or id(each) in self._driven:
-                self.driven(each).trails = trails
-        self._wrapper.clip_norm = saved.get("clip_norm", self._wrapper.clip_norm)
-        if "rates" in saved:
-            set_rates(self.groups, self._tables.upgraded(self.groups, saved["rates"]))
+            if key in saved:
+                state, trails, bases = (*saved[key], options)[:3]  # Release 0.8.0 saved two.
+                self._restore_scheduler(each, state, trails, Renaming(bases, self.groups))
+        if NAMED_CLIP not in saved or saved[NAMED_CLIP] == self._named_clip[NAMED_CLIP]:
+            self._wrapper.clip_norm = saved.get("clip_norm", self._wrapper.clip_norm)
+        set_rates(self.groups, Renaming(options, self.groups).options(options))
+
+    def loaded_since(self, saved: Mapping[str, Any]) -> list[str]:
+        """The keys for which the script has brought a later state, rather than other settings."""
+        keys = [
+            key
+            for key, each in self._by_key().items()
+            if key in saved and _counts_in(saved[key][0]) != _counts_in(state_of(each))
+        ]
+        return [*keys, "rates"] if saved and (keys or self._is_loaded) else []
+
+    def _restore_scheduler(self, scheduler: Any, state: Any, trails: Any, to: Renaming) -> None:
+        own = state_of(scheduler)
+        load_state(scheduler, to.states(state, own))
+        if has_other_periods(own, state):
+            self.resized.append(scheduler)
+        if trails or id(scheduler) in self._driven:
+            self.driven(scheduler).load_trails(trails, to.options)
 
     def _options(self) -> list[dict[str, Any]]:
         """A scheduler that a later epoch makes begins from `initial_lr`."""
-        return [
-            rates | {key: float(group[key]) for key in ("initial_lr", NAMED) if key in group}
-            for group, rates in zip(self.groups, rates_of(self.groups), strict=True)
-        ]
+        both = zip(rates_of(self.groups), bases_of(self.groups), strict=True)
+        return [rates | bases for rates, bases in both]
 
     def _by_key(self) -> dict[str, Any]:
         labels = {f"scheduler {at}": each for at, each in enumerate(self._lasting)}

@@ -1,5 +1,6 @@
 """A loop's batches: where they come from, how they are grouped, and what is known of them."""
 
+import math
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
@@ -65,7 +66,7 @@ class Source:
     def __init__(self, worker: paceline.Worker, plan: Plan, foresight: Foresight) -> None:
         self._worker, self._foresight = worker, foresight
         self._plan, self.timeout = plan, plan.timeout
-        self.recount = plan.recount
+        self.recount, self.counts_by_loop = plan.recount, plan.counts_by_loop
         self.micro_batches, self.per_step = (
             plan.micro_batches,
             plan.micro_batches or plan.accumulate,
@@ -97,6 +98,12 @@ class Source:
         """Whether one of the script's own batches was handed out twice."""
         return isinstance(self._loop, BatchLoop) and self._loop.has_repeated
 
+    @property
+    def step_size(self) -> int:
+        """In examples, or in batches if their size is not known."""
+        batch = self._pass.batch if self._pass else getattr(self._plan.batches, "batch_size", None)
+        return int(self.per_step) * (batch if isinstance(batch, int) else 1)
+
     def next_step(self) -> tuple[paceline.Step, Iterator[Drawn]] | None:
         """Waits at the gate. None once every batch is saved, or the job is stopped."""
         if (begun := next(self._loop, None)) is None:
@@ -118,7 +125,12 @@ class Source:
         """In a pass, all workers' steps count. It is asked before the step draws a batch."""
         if self._pass is None:
             return self.batches_used() / self.per_step
-        return step.pass_progress().trained
+        trained = step.pass_progress().trained
+        if self.is_over_files or (self.micro_batches and self._plan.trim):
+            return trained
+        # If only whole steps are left, the short one has come before them, and it counts as whole.
+        left = self.steps_in_all() - trained
+        return math.ceil(round(trained, 6)) if round(left, 6).is_integer() else trained
 
     def steps_in_all(self) -> float:
         """Likewise, once the batches have run out. A pass over files does not know."""

@@ -22,6 +22,10 @@ _FIRST_RATES = "first rates"  # An entry with what a worker has set before a loo
 _log = logging.getLogger("paceline")
 
 
+def _less_rates(entries: Entries) -> Entries:
+    return {key: it for key, it in entries.items() if not key.startswith(RATES)}
+
+
 class Epochs:
     """Each epoch writes over the records of the one before, so a large state is not kept again."""
 
@@ -71,6 +75,8 @@ class Epochs:
             self.begin_next()
         self._due = dict(self._edits_in_job())
         self._was_under_way = self.epoch < count and _JUDGED in self._for_loop().entries()
+        if not self.epoch and (self._due or self._was_under_way):
+            self._undo_loads()
         if self.epoch < count and not self._rank:
             self._share_first_values()
         self._state.begin_comparing()
@@ -79,19 +85,25 @@ class Epochs:
                 "the job has finished %d of the %d epochs of '%s'", self.epoch, count, self.name
             )
 
+    def _undo_loads(self) -> None:
+        """The first epoch, too, runs again from the rates at its top."""
+        if first := self._state.loaded_over(self._first_values()):
+            self._state.load(first)
+            self._state.agreed = self._state.agreed | self._state.changes()
+
     def _share_first_values(self) -> None:
         """Another rank may have placeholders for them, and a restart has scored later weights."""
         records, state, name = self._records, self._state, self._first_record()
         first = {
             key: it
             for key, it in state.agreed.items()
-            if key.startswith((STATE, IS_OBJECT)) and key not in state.from_job
+            if key.startswith((STATE, IS_OBJECT, RATES)) and key not in state.from_job
         }
         if not first:
             return
-        if self._due or (self._was_under_way and records.has_step()):
-            first |= self._first_values()
-            state.agree_on(first)
+        if _less_rates(first) and (self._due or (self._was_under_way and records.has_step())):
+            first |= _less_rates(self._first_values())
+            state.agree_on(_less_rates(first))
 
         def plan() -> list[Atom]:
             return [] if self._first_values() == first else records.atoms(name, self.epoch, first)
@@ -303,7 +315,7 @@ class Epochs:
         return self._unchanged() | self._state.changes()
 
     def _unchanged(self) -> Entries:
-        first, state = self._first_values(), self._state
+        first, state = _less_rates(self._first_values()), self._state
         return state.agreed | {key: it for key, it in first.items() if key not in state.from_job}
 
     def _first_record(self) -> str:

@@ -6,7 +6,7 @@ from typing import Any
 
 from paceline import _unsaved
 from paceline._errors import RolledBack
-from paceline.torch.state.records import START, Records
+from paceline.torch.state.records import LAST_EDIT, START, Records
 from paceline.torch.state.start import Origin
 from paceline.torch.state.stopped_passes import StoppedPasses
 
@@ -49,6 +49,13 @@ class Resume:
     def end_pass(self, name: str) -> None:
         self._passes[name] = None
         self._undone = [it for it in self._undone if it != name]
+
+    def is_at_end_of(self, name: str) -> bool:
+        """Whether the job is known to have the very weights that this pass has left."""
+        records, end = self._records, self._records.get(f"pass {name}")
+        if end is None or end["came_late"] or records.get(LAST_EDIT) is not None:
+            return False
+        return bool(end.get("stepped_at") == records.stepped_at())
 
     def require_passes(self) -> None:
         if self._undone:

@@ -14,7 +14,8 @@ from paceline.torch.state.stand_in import StandIn
 
 STATE, RATES, _TRAINED = "state/", "rates/", "requires_grad/"
 IS_OBJECT = "is_object/"  # Whether that value of the state is saved as its state_dict().
-_OF_THE_OPTIMIZER = {RATES + "rates", RATES + "clip_norm"}  # Every script has these.
+NAMED_CLIP = "named clip_norm"
+_OF_THE_OPTIMIZER = {RATES + it for it in ("rates", "clip_norm", NAMED_CLIP)}  # In every script.
 
 
 class Rates(Protocol):
@@ -28,6 +29,8 @@ class Rates(Protocol):
     def saved(self) -> dict[str, Any]: ...
 
     def restore(self, saved: Mapping[str, Any]) -> None: ...
+
+    def loaded_since(self, saved: Mapping[str, Any]) -> list[str]: ...
 
     def go_on_from(self, scheduler: Any, position: int) -> None: ...
 
@@ -85,8 +88,11 @@ class ScriptState:
             if (flag := news.get(_TRAINED + name)) is not None:
                 weight.requires_grad_(flag == b"1")
         if any(key.startswith(RATES) for key in news):
-            rates = {key: it for key, it in entries.items() if key.startswith(RATES)}
-            self.rates.restore({key.removeprefix(RATES): decode(it) for key, it in rates.items()})
+            self.rates.restore(_rates_in(entries))
+
+    def loaded_over(self, first: Mapping[str, bytes]) -> Entries:
+        """Those of the rates and schedulers that a checkpoint of the script's own has replaced."""
+        return {RATES + it: first[RATES + it] for it in self.rates.loaded_since(_rates_in(first))}
 
     def own_values(self) -> Entries:
         """By key, less what the loop moves."""
@@ -137,6 +143,11 @@ class ScriptState:
         return all(
             sum(it is value for it in each) == 1 for each in (self._given, self.values.values())
         )
+
+
+def _rates_in(entries: Mapping[str, bytes]) -> dict[str, Any]:
+    rates = {key: it for key, it in entries.items() if key.startswith(RATES)}
+    return {key.removeprefix(RATES): decode(it) for key, it in rates.items()}
 
 
 def _encoded(value: Any) -> bytes:
