@@ -40,7 +40,10 @@ def main(job, scratch, control):
     is_amid = clips or "--amid" in sys.argv
     for today, options in enumerate([{}, {"clip_norm": 0.01} if clips else {"lr": 0.01}]):
         try:
-            with contextlib.suppress(KeyboardInterrupt), launch(job, **options) as (weight, optimizer):
+            with (
+                contextlib.suppress(KeyboardInterrupt),
+                launch(job, **options) as (weight, optimizer),
+            ):
                 for day in range(1 if is_amid else today + 1):
                     count = 2 if is_amid else 1
                     for epoch in range(count) if control else optimizer.epochs(f"day {day}", count):

@@ -42,7 +42,9 @@ def main(job, scratch, control):
         rates = []
         try:
             with contextlib.suppress(MemoryError), launch(job) as (weight, optimizer):
-                decay = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda i, n=16 / size: 1 - i / n)
+                decay = torch.optim.lr_scheduler.LambdaLR(
+                    optimizer, lambda i, n=16 / size: 1 - i / n
+                )
                 for epoch in range(4) if control else optimizer.epochs("run", 4):
                     if (size, epoch) == (4, 3):
                         raise MemoryError
