@@ -1,7 +1,8 @@
-"""A script goes through all days, each in epochs(). On the second day it is launched with lr=0.01 in
-place of 1. Passing over yesterday's finished epochs puts 1 back, and today's train at 100 times the
-script's rate with no word. With --amid, the launch with the lower rate goes on in unfinished epochs,
-as after a divergence. With --clip, that launch adds clip_norm=0.01 instead, which is set to None.
+"""A script goes through all days, each in epochs(). On the second day it is launched with lr=0.01
+in place of 1. Passing over yesterday's finished epochs puts 1 back, and today's train at 100 times
+the script's rate with no word. With --amid, the launch with the lower rate goes on in unfinished
+epochs, as after a divergence. With --clip, that launch adds clip_norm=0.01 instead, which is set to
+None.
 
 The control loops over range().
 Promise: docs/pytorch.md: "A script that names a rate which is new to the job trains at that"

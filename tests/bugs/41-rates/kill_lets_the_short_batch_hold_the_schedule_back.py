@@ -1,10 +1,11 @@
-"""A worker is killed near the end of a pass whose last batch is short, and is started again at once.
-While the dead one's batch is still held, it trains the short one. The held batch then gets the rate of
-the step before once more, and the schedule's last rate is never used.
+"""A worker is killed near the end of a pass whose last batch is short, and is started again at
+once. While the dead one's batch is still held, it trains the short one. The held batch then gets
+the rate of the step before once more, and the schedule's last rate is never used.
 
 The control has no short batch.
 Promise: docs/pytorch.md: before each step, the loop puts the scheduler "at the batches trained"
-Cause: Schedule.begin_step() floors pass_progress().trained, which counts a short batch as a fraction.
+Cause: Schedule.begin_step() floors pass_progress().trained, which counts a short batch as a
+fraction.
 Kind: wrong answer (small)
 """
 

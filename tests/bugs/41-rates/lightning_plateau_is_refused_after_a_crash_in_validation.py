@@ -1,6 +1,7 @@
-"""Lightning trains passes with a ReduceLROnPlateau, saves with save_on_train_epoch_end=True, and resumes
-with ckpt_path=, as the manual says. It dies in an epoch's validation. The resume finds that epoch's pass
-finished and judges the very weights of its end, but is refused: "give the optimizer a fixed schedule".
+"""Lightning trains passes with a ReduceLROnPlateau, saves with save_on_train_epoch_end=True, and
+resumes with ckpt_path=, as the manual says. It dies in an epoch's validation. The resume finds that
+epoch's pass finished and judges the very weights of its end, but is refused: "give the optimizer a
+fixed schedule".
 
 The control dies amid that pass.
 Promise: docs/pytorch-models.md: a ReduceLROnPlateau goes on rightly from an epoch's end

@@ -1,6 +1,7 @@
-"""A script in epochs() has kept its own checkpoint: it steps its scheduler after each loop, saves it
-and the optimizer, and loads both at its top. It dies between that save and the end of epoch 0, as in
-validation. The restart steps the scheduler twice for that epoch, and every later rate is wrong.
+"""A script in epochs() has kept its own checkpoint: it steps its scheduler after each loop, saves
+it and the optimizer, and loads both at its top. It dies between that save and the end of epoch 0,
+as in validation. The restart steps the scheduler twice for that epoch, and every later rate is
+wrong.
 
 The control dies at the same place of epoch 1, where the job's state overrules the load.
 Promise: docs/pytorch.md: the result of one process, through kills

@@ -24,13 +24,6 @@ def launch(job, lr=1.0, **options):
         yield model[0], pt.Optimizer(torch.optim.SGD(model, lr), model, worker, **options)
 
 
-def train(weight, optimizer, name):
-    """One step, which adds the rate to the weight."""
-    for _ in optimizer.steps(paceline.Pass(name, 1, 1, fingerprint=name)):
-        (-weight.sum()).backward()
-        optimizer.step()
-
-
 def main(job, scratch, control):
     rates = []
     try:

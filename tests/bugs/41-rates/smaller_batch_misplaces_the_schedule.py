@@ -1,11 +1,11 @@
 """A script in epochs() runs out of memory, and is launched again with half the batch size. It sizes
 its decay by the steps, as the manual says. The job gives it the old count of steps, so the schedule
-jumps back, the rate rises, and it never comes to its end. There is no error, though one that was saved
-for another number of workers is refused. With --accumulate, that is what changes.
+jumps back, the rate rises, and it never comes to its end. There is no error, though one that was
+saved for another number of workers is refused. With --accumulate, that is what changes.
 
 The control loops over range(), where the schedule is placed rightly.
-Promise: docs/pytorch.md: the loop puts the scheduler "at the batches trained, divided by `accumulate`
-and `workers`", and "A restarted script finds its place again"
+Promise: docs/pytorch.md: the loop puts the scheduler "at the batches trained, divided by
+`accumulate` and `workers`", and "A restarted script finds its place again"
 Cause: Driven.count_for() compares only `workers`.
 Kind: wrong answer
 """
@@ -27,13 +27,6 @@ def launch(job, lr=1.0, **options):
     model = torch.nn.ParameterList([torch.zeros(1)])
     with paceline.connect(job) as worker:
         yield model[0], pt.Optimizer(torch.optim.SGD(model, lr), model, worker, **options)
-
-
-def train(weight, optimizer, name):
-    """One step, which adds the rate to the weight."""
-    for _ in optimizer.steps(paceline.Pass(name, 1, 1, fingerprint=name)):
-        (-weight.sum()).backward()
-        optimizer.step()
 
 
 def main(job, scratch, control):
