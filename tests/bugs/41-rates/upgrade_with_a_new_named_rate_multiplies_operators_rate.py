@@ -31,7 +31,7 @@ def before(job):
 def after(job):
     upgrades.run(job, SCRIPT.format(0.1, 2))
     paceline.set_lr(0.5, job)
-    return upgrades.launch(job, SCRIPT.format(0.1, 3)) or upgrades.is_wrong(job, [1, 1, 0.5])
+    return upgrades.launch(job, SCRIPT.format(0.1, 3)) or upgrades.is_wrong(job, [1, 0.1, 0.5])
 
 
 upgrades.conclude(before, after, release="0.8.0")
