@@ -6,6 +6,8 @@
 #include <array>
 #include <random>
 
+#include "apps/train/model_reading.h"
+
 namespace paceline {
 namespace {
 
@@ -26,7 +28,7 @@ Life ReadLife(const TrainOptions& options) {
   const Read read = observer.read({{rows, kLifeKey}}, options.timeout);
   Life life{};
   std::ranges::copy(read[rows], life.begin());
-  return life;
+  return life[0] == kMark ? life : LoadLife(observer, options).value_or(life);
 }
 
 Table DeclareRows(Worker& worker, const TrainOptions& options, const Life& life) {
@@ -43,7 +45,7 @@ std::string FingerprintOf(const std::string& digest, const Life& life,
       std::ranges::any_of(observe(options.job).tables(options.timeout), [&](const TableInfo& info) {
         return info.table.name == options.RowTable() && info.options.expire_after > 0;
       });
-  // Either the number has expired, and any pass may be ours, or release 0.3.0 made the model.
+  // Either it has expired with no copy, and any pass may be ours, or release 0.3.0 made the model.
   return expires ? "" : digest;
 }
 

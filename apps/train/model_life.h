@@ -1,5 +1,6 @@
 // A model's rows hold a random number from their declaration on, under a key of its own. It tells
-// them from the rows of an earlier model of that name, which the job's passes outlive.
+// them from the rows of an earlier model of that name, which the job's passes outlive. Nobody
+// pushes to that key, so it may expire, and the record of the model's columns has a copy.
 #pragma once
 
 #include <array>

@@ -20,9 +20,35 @@ std::vector<uint64_t> KeysFor(size_t bytes) {
   return keys;
 }
 
-bool HasTable(const std::vector<TableInfo>& tables, const std::string& name) {
-  return std::ranges::any_of(tables,
-                             [&](const TableInfo& info) { return info.table.name == name; });
+std::optional<TableInfo> FindTable(const std::vector<TableInfo>& tables, const std::string& name) {
+  const auto found =
+      std::ranges::find_if(tables, [&](const TableInfo& info) { return info.table.name == name; });
+  return found == tables.end() ? std::nullopt : std::optional(*found);
+}
+
+// Null if the table is empty.
+nlohmann::json LoadRecord(Observer& observer, const Table& table, Timeout timeout) {
+  const Snapshot snapshot = observer.snapshot({.may_be_older = true, .timeout = timeout});
+  const auto size = static_cast<size_t>(snapshot.read({{table, KeysFor(0)}}, timeout)[table][0]);
+  if (size == 0) return nullptr;
+  const Read read = snapshot.read({{table, KeysFor(size)}}, timeout);
+  const std::span<const float> values = read[table].subspan(kRowBytes, size);
+  auto record = nlohmann::json::from_msgpack(std::vector<uint8_t>(values.begin(), values.end()));
+  if (record.at("format") > kFormat) {
+    throw Error(fmt::format("table '{}' was written by a later release", table.name));
+  }
+  return record;
+}
+
+[[noreturn]] void RefuseEmptyRecord(const TableInfo& info) {
+  const std::string& name = info.table.name;
+  throw InvalidArgument(fmt::format(
+      "table '{}' lacks its record of how the model's data is read. {} the model further, with all "
+      "the column options that it has had",
+      name,
+      info.options.expire_after > 0
+          ? fmt::format("Run `paceline table set {} expire_after=none`, and train", name)
+          : "Train"));
 }
 
 nlohmann::json ToRecord(const Column& column) {
@@ -66,12 +92,14 @@ Column ToColumn(const nlohmann::json& record) {
 
 }  // namespace
 
-void SaveReading(Worker& worker, const TrainOptions& options, const Reading& reading) {
+void SaveReading(Worker& worker, const TrainOptions& options, const Reading& reading,
+                 const Life& life) {
   const TableLayout& layout = reading.data.layout;
   if (layout.columns.empty() && !reading.data.has_indices &&
-      !HasTable(worker.tables(options.timeout), options.ColumnTable()))
+      !FindTable(worker.tables(options.timeout), options.ColumnTable()))
     return;
   nlohmann::json record{{"format", kFormat},
+                        {"life", life},
                         {"columns", nlohmann::json::array()},
                         {"separator", layout.separator},
                         {"decimal_mark", layout.decimal_mark},
@@ -111,19 +139,20 @@ KnowsFeature KnowledgeOf(Observer& observer, Table rows, Timeout timeout) {
   };
 }
 
-Reading LoadReading(Observer& observer, const TrainOptions& options) {
-  if (!HasTable(observer.tables(options.timeout), options.ColumnTable())) return {};
-  const Table table = observer.table(options.ColumnTable(), options.timeout);
-  const Snapshot snapshot = observer.snapshot({.may_be_older = true, .timeout = options.timeout});
-  const auto size =
-      static_cast<size_t>(snapshot.read({{table, KeysFor(0)}}, options.timeout)[table][0]);
-  if (size == 0) return {};
-  const Read read = snapshot.read({{table, KeysFor(size)}}, options.timeout);
-  const std::span<const float> values = read[table].subspan(kRowBytes, size);
-  const auto record =
-      nlohmann::json::from_msgpack(std::vector<uint8_t>(values.begin(), values.end()));
-  if (record.at("format") != kFormat) {
-    throw Error(fmt::format("table '{}' was written by a later release", table.name));
+std::optional<Life> LoadLife(Observer& observer, const TrainOptions& options) {
+  const auto info = FindTable(observer.tables(options.timeout), options.ColumnTable());
+  if (!info) return std::nullopt;
+  const nlohmann::json record = LoadRecord(observer, info->table, options.timeout);
+  return record.contains("life") ? std::optional(record["life"].get<Life>()) : std::nullopt;
+}
+
+Reading LoadReading(Observer& observer, const TrainOptions& options, bool scoring) {
+  const auto info = FindTable(observer.tables(options.timeout), options.ColumnTable());
+  if (!info) return {};
+  const nlohmann::json record = LoadRecord(observer, info->table, options.timeout);
+  if (record.is_null()) {
+    if (scoring || info->options.expire_after > 0) RefuseEmptyRecord(*info);
+    return {};
   }
   TableLayout layout{.separator = record.value("separator", '\0'),
                      .has_header = record.value("has_header", false),

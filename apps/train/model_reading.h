@@ -2,13 +2,17 @@
 #pragma once
 
 #include "apps/train/files/columns.h"
+#include "apps/train/model_life.h"
 #include "apps/train/train_options.h"
 
 namespace paceline {
 
-void SaveReading(Worker& worker, const TrainOptions& options, const Reading& reading);
+void SaveReading(Worker& worker, const TrainOptions& options, const Reading& reading,
+                 const Life& life);
 // Empty if the model has been trained only on the built-in log, or by a release that kept none.
-Reading LoadReading(Observer& observer, const TrainOptions& options);
+// Throws InvalidArgument if it has expired, or for `scoring` if its table is empty for any cause.
+Reading LoadReading(Observer& observer, const TrainOptions& options, bool scoring = false);
+std::optional<Life> LoadLife(Observer& observer, const TrainOptions& options);
 // Asks the model's table of `rows`. The observer must outlive the result.
 KnowsFeature KnowledgeOf(Observer& observer, Table rows, Timeout timeout);
 

@@ -31,7 +31,7 @@ void Predict(std::span<const std::string> paths, ColumnOptions columns, const Tr
   const Table rows = RowsOf(observer, options);
   const Table tower = observer.table(options.TowerTable(), options.timeout);
   columns.scoring = true;
-  Reading reading = LoadReading(observer, options);
+  Reading reading = LoadReading(observer, options, /*scoring=*/true);
   columns.trained = std::move(reading.data.layout);
   columns.earlier.has_indices = reading.data.has_indices;
   columns.earlier.name_kinds = reading.data.name_kinds;

@@ -69,7 +69,8 @@ Pass Trainer::PassOf(uint32_t epoch) const {
           .items = log_.training_size(),
           .batch = options_.batch,
           .fingerprint = fingerprint_,
-          .ahead = prefetches ? options_.batch : 0};
+          .ahead = prefetches ? options_.batch : 0,
+          .may_be_finished = true};
 }
 
 void Trainer::Train(Time start) {
@@ -104,7 +105,7 @@ void Trainer::KeepReading(bool leave_to_others) {
   const uint64_t era = worker_.position().rolled_back_at + 1;
   if (counters_.reading_saved_in >= era) return;
   if (counters_.reading_claimed_in.exchange(era) >= era && leave_to_others) return;
-  SaveReading(worker_, options_, log_.reading());
+  SaveReading(worker_, options_, log_.reading(), life_);
   counters_.reading_saved_in = era;
 }
 

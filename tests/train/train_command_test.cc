@@ -87,6 +87,40 @@ TEST_F(TrainCommandTest, ANewModelOfTheSameNameDoesNotPassForTrained) {
   EXPECT_THAT(again.output, HasSubstr("has since been dropped"));
 }
 
+TEST_F(TrainCommandTest, AModelIsToldFromADroppedOneAfterItsNumberHasExpired) {
+  StartCluster();
+  Train({WriteTable(200)});
+  ASSERT_EQ(Paceline({"table", "set", "click.rows", "expire_after=5"}).exit_code, 0);
+  Train({WriteTable(300)});
+  Train({WriteTable(400)});
+  ASSERT_EQ(Paceline({"table", "set", "click.rows", "expire_after=none"}).exit_code, 0);
+  EXPECT_EQ(Train({WriteTable(300), "--epochs", "2"})["examples"], 240);
+  ASSERT_EQ(Paceline({"table", "drop", "click.rows"}).exit_code, 0);
+  EXPECT_THAT(Paceline({"train", WriteTable(400), "--epochs", "2"}).output,
+              HasSubstr("has since been dropped"));
+}
+
+TEST_F(TrainCommandTest, AModelWithNoCopyOfItsExpiredNumberGoesOn) {
+  StartCluster();
+  Train({"--synthetic", "200"});
+  ASSERT_EQ(Paceline({"table", "set", "click.rows", "expire_after=5"}).exit_code, 0);
+  Train({"--synthetic", "300"});
+  EXPECT_EQ(Train({"--synthetic", "300", "--epochs", "2"})["examples"], 300);
+}
+
+TEST_F(TrainCommandTest, ARecordOfColumnsThatHasExpiredIsMissed) {
+  StartCluster();
+  connect(job()).sparse("click.columns", 256);
+  ASSERT_EQ(Paceline({"table", "set", "click.columns", "expire_after=5"}).exit_code, 0);
+  Train({WriteTable(200)});
+  for (const char* command : {"predict", "train"})
+    EXPECT_THAT(Paceline({command, WriteTable(300)}).output, HasSubstr("expire_after=none"));
+  ASSERT_EQ(Paceline({"table", "set", "click.columns", "expire_after=none"}).exit_code, 0);
+  EXPECT_THAT(Paceline({"predict", WriteTable(300)}).output, HasSubstr("Train the model further"));
+  Train({WriteTable(300)});
+  EXPECT_EQ(Paceline({"predict", WriteTable(300)}).exit_code, 0);
+}
+
 TEST_F(TrainCommandTest, AModelKeepsTheOptionsThatItWasMadeWith) {
   StartCluster();
   Train({WriteTable(200), "--lr", "0.02", "--seed", "7", "--bf16", "--no-age-aware"});

@@ -6,6 +6,7 @@
 #include "admin/cli/action.h"
 #include "admin/cli/output.h"
 #include "admin/status/table_list.h"
+#include "apps/train/train_options.h"
 #include "core/model/row_layout.h"
 #include "core/model/row_map.h"
 
@@ -102,9 +103,20 @@ uint64_t GrowthOnFullestShard(Operator& job, const pb::TableChange& change, Dura
   return 0;
 }
 
-void RequireRecordsKept(const pb::TableChange& change) {
+// Those of a click model stand beside its rows and its tower.
+bool HoldsRecords(Operator& job, const std::string& name, Duration timeout) {
+  if (name.starts_with("paceline.")) return true;
+  TrainOptions model;
+  model.model = name.substr(0, name.rfind('.'));
+  if (name != model.ColumnTable()) return false;
+  return std::ranges::count_if(ListTablesWithSizes(job, timeout), [&](const ListedTable& table) {
+           return table.spec.name() == model.RowTable() || table.spec.name() == model.TowerTable();
+         }) == 2;
+}
+
+void RequireRecordsKept(Operator& job, const pb::TableChange& change, Duration timeout) {
   const bool forgets = change.expire_after() > 0 || change.min_count() > 0;
-  if (!forgets || !change.name().starts_with("paceline.")) return;
+  if (!forgets || !HoldsRecords(job, change.name(), timeout)) return;
   throw InvalidArgument(fmt::format(
       "table '{}' holds Paceline's own records, so it takes no expire_after or min_count",
       change.name()));
@@ -114,8 +126,8 @@ int Set(const TableArguments& options) {
   pb::Command command;
   command.mutable_alter()->set_name(options.name);
   for (const std::string& each : options.assignments) AddAssignment(each, *command.mutable_alter());
-  RequireRecordsKept(command.alter());
   Operator job(options.job);
+  RequireRecordsKept(job, command.alter(), FromSeconds(options.timeout));
   command.mutable_alter()->set_shard_bytes(
       GrowthOnFullestShard(job, command.alter(), FromSeconds(options.timeout)));
   return Report(options, "Changed", options.Run(job, command).version());
