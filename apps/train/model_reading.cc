@@ -11,7 +11,7 @@
 namespace paceline {
 namespace {
 
-constexpr int kFormat = 1;
+constexpr int kFormat = 2;
 constexpr uint32_t kRowBytes = 256;
 
 std::vector<uint64_t> KeysFor(size_t bytes) {
@@ -63,7 +63,10 @@ nlohmann::json ToRecord(const Column& column) {
           column.marked_name,
           column.stray_points,
           column.settled_stray_points,
-          column.has_unnoted_names};
+          column.has_unnoted_names,
+          column.spaces,
+          column.names,
+          column.commented_name};
 }
 
 // Earlier releases wrote fewer fields.
@@ -75,7 +78,9 @@ Column ToColumn(const nlohmann::json& record) {
                 .comma_numbers = flag(3),
                 .comma_pairs = flag(5),
                 .stray_points = flag(9),
-                .settled_stray_points = flag(10)};
+                .settled_stray_points = flag(10),
+                .spaces = Column::Spaces::kGuessedNumbers,
+                .names = Column::Names::kAsWritten};
   if (record.size() > 4) {
     column.single_kind = record[4];
   } else if (column.IsFeature()) {
@@ -86,6 +91,11 @@ Column ToColumn(const nlohmann::json& record) {
   if (record.size() > 8) {
     column.spaced_name = record[7];
     column.marked_name = record[8];
+  }
+  if (record.size() > 14) {
+    column.spaces = record[12];
+    column.names = record[13];
+    column.commented_name = record[14];
   }
   return column;
 }

@@ -34,6 +34,39 @@ Quotes Unquote(std::string_view line, char separator, unsigned char options, std
   return open ? Quotes::kOpen : Quotes::kClosed;
 }
 
+void AddValue(std::string_view part, Cells& values) {
+  const size_t begin = part.find_first_not_of(" '\"");
+  if (begin == std::string_view::npos) return;
+  values.push_back(part.substr(begin, part.find_last_not_of(" '\"") + 1 - begin));
+}
+
+void SplitAt(const char* marks, std::string_view text, Cells& values) {
+  for (const absl::string_view part :
+       absl::StrSplit(absl::string_view(text.data(), text.size()), absl::ByAnyChar(marks)))
+    AddValue({part.data(), part.size()}, values);
+}
+
+// Between brackets, with no commas: a list of one value, or an array of NumPy's, which quotes names
+// and breaks long lines.
+void SplitArray(std::string_view text, bool any_words, Cells& values) {
+  while (text.starts_with(' ')) text.remove_prefix(1);
+  if (!text.starts_with('\'') && !text.starts_with('"')) {
+    SplitAt(" \n", text, values);
+    const auto needs_no_quotes = [](std::string_view part) {
+      return ParseNumber(part) || IsMissing(part) || UsualTruth(part) != part || part == "...";
+    };
+    if (any_words || std::ranges::all_of(values, needs_no_quotes)) return;
+    values.clear();
+    return AddValue(text, values);
+  }
+  for (size_t begin = 0; begin < text.size();) {
+    const size_t closed = Has("'\"", text[begin]) ? text.find(text[begin], begin + 1) : begin;
+    const size_t end = text.find_first_of(" \n", closed);
+    AddValue(text.substr(begin, end - begin), values);
+    begin = text.find_first_not_of(" \n", end);
+  }
+}
+
 }  // namespace
 
 bool SplitCells(std::string_view line, char separator, Cells& cells, std::string& storage) {
@@ -57,20 +90,34 @@ bool SplitCells(std::string_view line, char separator, Cells& cells, std::string
   }
 }
 
-void SplitList(std::string_view cell, bool any_words, Cells& values) {
+void SplitList(std::string_view cell, Spacing spacing, Cells& values) {
   values.clear();
   const bool bracketed = cell.starts_with('[') && cell.ends_with(']');
   if (bracketed) cell = cell.substr(1, cell.size() - 2);
   const bool marked = std::ranges::any_of(
       cell, [](char c) { return c == '|' || c == ',' || c == ';' || c == '^'; });
-  const bool spaced = Has(cell, ' ') && (any_words || HasOnly(cell, "0123456789 "));
-  if (!bracketed && !marked && !spaced) return;
-  for (const absl::string_view part : absl::StrSplit(absl::string_view(cell.data(), cell.size()),
-                                                     absl::ByAnyChar(marked ? "|,;^" : " "))) {
-    const size_t begin = part.find_first_not_of(" '\"");
-    if (begin == std::string_view::npos) continue;
-    values.emplace_back(part.data() + begin, part.find_last_not_of(" '\"") + 1 - begin);
-  }
+  if (marked) return SplitAt("|,;^", cell, values);
+  if (bracketed && !spacing.all_in_brackets) return SplitArray(cell, spacing.words, values);
+  if (bracketed || (Has(cell, ' ') && (spacing.words || HasOnly(cell, "0123456789 "))))
+    SplitAt(" ", cell, values);
+}
+
+bool WouldSplit(std::string_view name, Spacing spacing) {
+  Cells values;
+  SplitList(name, spacing, values);
+  return !values.empty() && values.front() != name;
+}
+
+std::string_view UsualTruth(std::string_view name) {
+  if (name == "True" || name == "TRUE") return "true";
+  return name == "False" || name == "FALSE" ? "false" : name;
+}
+
+std::string_view WithoutPointZero(std::string_view name) {
+  if (!name.ends_with(".0")) return name;
+  const std::string_view whole = name.substr(0, name.size() - 2);
+  const std::string_view digits = whole.substr(whole.starts_with('-') ? 1 : 0);
+  return !digits.empty() && HasOnly(digits, "0123456789") ? whole : name;
 }
 
 bool IsMissing(std::string_view text) {

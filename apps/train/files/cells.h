@@ -15,9 +15,20 @@ using Cells = std::vector<std::string_view>;
 // Splits a line at `separator`, and drops each cell's padding and quotes. Returns false if the line
 // ends inside quotes. The cells may lie in `storage`.
 bool SplitCells(std::string_view line, char separator, Cells& cells, std::string& storage);
-// Splits a|b|c or [1, 2], and leaves `values` empty if the cell is no list. Spaces separate digits
-// only, or else `any_words`.
-void SplitList(std::string_view cell, bool any_words, Cells& values);
+
+// What spaces separate in a list with no other mark, besides numbers and quoted names.
+struct Spacing {
+  bool words = false;
+  bool all_in_brackets = false;  // Even inside quotes, as up to release 0.8.0.
+};
+
+// Splits a|b|c or [1, 2], and leaves `values` empty if the cell is no list.
+void SplitList(std::string_view cell, Spacing spacing, Cells& values);
+// Whether that would make anything else of it.
+bool WouldSplit(std::string_view name, Spacing spacing);
+// One spelling for what tools write differently: true for True or TRUE, and 12 for 12.0.
+std::string_view UsualTruth(std::string_view name);
+std::string_view WithoutPointZero(std::string_view name);
 
 // A finite number, and nothing else.
 std::optional<double> ParseNumber(std::string_view text);

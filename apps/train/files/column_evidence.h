@@ -47,6 +47,42 @@ class CommaEvidence {
   std::set<std::string> second_parts_;
 };
 
+// Whether 108 136 is one number or two ids.
+class SpaceEvidence {
+ public:
+  // The cell has a space.
+  void Add(std::string_view cell) {
+    const bool is_number = ParseSavedNumber(cell, ',').has_value();
+    if (!HasOnly(cell, "0123456789 ")) {
+      shows_number_ = shows_number_ || is_number;
+    } else if (!is_number) {
+      list_ = cell;
+    } else {
+      shows_number_ = shows_number_ || cell.find(" 0") != std::string_view::npos;
+      has_short_start_ = has_short_start_ || cell.find(' ') < 3;
+      if (either_.size() < kCellsToExpectAZero) either_.emplace(cell);
+    }
+  }
+
+  // Whether there was a cell such as 7 12, which can be no number.
+  bool shows_list() const { return !list_.empty(); }
+  // A cell that can be either, or none.
+  std::string either() const { return either_.empty() ? "" : *either_.begin(); }
+  bool ReadsWellAsLists() const { return shows_list() && !shows_number_; }
+  bool ReadsWellAsNumbers() const {
+    return !shows_list() &&
+           (shows_number_ || (has_short_start_ && either_.size() < kCellsToExpectAZero));
+  }
+
+ private:
+  // One group of thousands in ten starts with a zero, and no id does.
+  static constexpr size_t kCellsToExpectAZero = 60;
+
+  std::string list_;
+  std::set<std::string> either_;
+  bool shows_number_ = false, has_short_start_ = false;
+};
+
 // Whether a column is a second outcome, such as a count of clicks, a purchase or a click's time.
 // Such a column is unknown when the model is served, and a model that leans on it is useless.
 class OutcomeEvidence {

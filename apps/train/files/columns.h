@@ -15,6 +15,10 @@ namespace paceline {
 struct Column {
   // Models store these numbers.
   enum class Kind : uint8_t { kIgnored, kLabel, kNumber, kCategory, kMulti, kAny, kWeight };
+  // These two are settled once, so that a file is read alike, and known as trained, in every run.
+  // The first of each is for a column that a release up to 0.8.0 has read.
+  enum class Spaces : uint8_t { kGuessedNumbers, kUnsettled, kNumbers, kLists };
+  enum class Names : uint8_t { kAsWritten, kUnsettled, kWithPointZero, kWithoutPointZero };
 
   std::string name;  // In lower case.
   Kind kind = Kind::kAny;
@@ -37,6 +41,9 @@ struct Column {
   std::set<uint64_t> multi_keys = {};      // And some of that file's features.
   bool has_unnoted_names = false;          // A release before 0.8.0 has trained it.
   std::set<std::string> first_cells = {};  // Only in this run, and with no header. None is blank.
+  Spaces spaces = Spaces::kUnsettled;      // What a cell such as 108 136 is.
+  Names names = Names::kUnsettled;
+  std::string commented_name = {};  // See CommentedHeader.
 
   bool IsFeature() const { return kind >= Kind::kNumber && kind <= Kind::kAny; }
 };

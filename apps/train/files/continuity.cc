@@ -28,6 +28,15 @@ const Column* FindEarlier(const EarlierData& earlier, const std::string& name) {
   return found != nullptr ? found : Find(earlier.absent, name);
 }
 
+// Columns of one name go by their order.
+const Column& Namesake(const EarlierData& earlier, const Column& first, size_t place) {
+  if (place == 0) return first;
+  for (const Column& column : earlier.layout.columns) {
+    if (column.name == first.name && place-- == 0) return column;
+  }
+  return first;
+}
+
 bool AreNumbered(const Columns& columns) {
   return columns.back().name == std::to_string(columns.size() - 1);
 }
@@ -165,9 +174,18 @@ void RequireContinuity(const ColumnOptions& options, const TableLayout& layout) 
 }
 
 void ReadAsBefore(const ColumnOptions& options, TableLayout& layout) {
+  std::map<std::string, size_t> met;
   for (Column& column : layout.columns) {
+    const Column* known = FindEarlier(options.earlier, column.name);
+    if (known != nullptr) {
+      const Column& same = Namesake(options.earlier, *known, met[column.name]++);
+      column.spaces = same.spaces;
+      column.names = same.names;
+      if (same.kind != Kind::kLabel || column.kind == Kind::kLabel)
+        column.commented_name = same.commented_name;
+    }
     if (std::ranges::count(layout.columns, column.name, &Column::name) > 1) continue;
-    if (const Column* known = FindEarlier(options.earlier, column.name)) {
+    if (known != nullptr) {
       column.comma_lists = known->comma_lists;
       column.comma_numbers = known->comma_numbers;
       column.comma_guessed = known->comma_guessed;

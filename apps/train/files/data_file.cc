@@ -55,7 +55,7 @@ std::unique_ptr<RowParser> RecogniseRows(Lines head, size_t first, const ColumnO
   if (parser && options.NamesColumns()) {
     throw InvalidArgument("this is index:value data, which has no columns to name");
   }
-  if (!parser && options.LabelMayComeFirst()) parser = RecogniseCriteo(lines, options);
+  if (!parser && options.LabelMayComeFirst()) parser = RecogniseCriteo(head, first, options);
   return parser || options.label.empty() ? std::move(parser) : RecogniseBareTable(lines, options);
 }
 
@@ -117,6 +117,10 @@ class DataFile {
       if (is_row(text)) Parse(text, line);
     }
     titles = std::min<size_t>(titles, std::ranges::find_if(head, is_row) - head.begin());
+    for (size_t i = 0; i < titles; ++i) {
+      line_ = head_line_ + i;
+      if (IsComment(head[i])) parser_->NoteComment(head[i]);
+    }
     if (titles > 0)
       spdlog::warn("{}: skipping the title above line {}", name_, head_line_ + titles);
     for (size_t i = titles; i < head.size(); ++i) Parse(head[i], head_line_ + i);

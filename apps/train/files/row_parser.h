@@ -29,6 +29,8 @@ class RowParser {
   virtual Outcome Parse(std::string_view line, Labels* labels, ParsedRow& row) = 0;
   // Whether a line that looks like a title is a row to score.
   virtual bool WouldScore(std::string_view /*line*/) const { return false; }
+  // Of one that is skipped as a title.
+  virtual void NoteComment(std::string_view /*line*/) {}
   // Gives a table's layout, or throws if the file as a whole shows that it may have been misread.
   virtual TableLayout Finish(const Labels* /*labels*/) const { return {}; }
 };
@@ -44,7 +46,7 @@ std::unique_ptr<RowParser> RecogniseVowpalWabbit(std::string_view line);
 // either.
 bool AreTableWithBars(Lines lines, const ColumnOptions& options);
 std::unique_ptr<RowParser> RecogniseHeader(Lines lines, const ColumnOptions& options);
-std::unique_ptr<RowParser> RecogniseCriteo(Lines lines, const ColumnOptions& options);
+std::unique_ptr<RowParser> RecogniseCriteo(Lines head, size_t first, const ColumnOptions& options);
 // No header. The label is where the options say, or else at the one end that can be it.
 std::unique_ptr<RowParser> RecogniseBareTable(Lines lines, const ColumnOptions& options);
 // The columns that a model was trained on, perhaps without the label's.

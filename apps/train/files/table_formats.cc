@@ -7,6 +7,7 @@
 #include <set>
 
 #include "apps/train/files/continuity.h"
+#include "apps/train/files/criteo.h"
 #include "apps/train/files/row_parser.h"
 #include "paceline/errors.h"
 
@@ -18,8 +19,6 @@ using Columns = std::vector<Column>;
 using Row = std::vector<std::string>;  // In lower case.
 
 constexpr std::string_view kSeparators = "\t,;| ";
-constexpr size_t kCriteoNumbers = 13;
-constexpr size_t kCriteoColumns = 40;
 
 Row Split(std::string_view line, char separator) {
   Cells cells;
@@ -247,17 +246,12 @@ std::unique_ptr<RowParser> RecogniseHeader(Lines lines, const ColumnOptions& opt
   });
 }
 
-std::unique_ptr<RowParser> RecogniseCriteo(Lines lines, const ColumnOptions& options) {
-  return Recognise(lines, options, [&](Row row, TableLayout& layout) {
+std::unique_ptr<RowParser> RecogniseCriteo(Lines head, size_t first, const ColumnOptions& options) {
+  return Recognise(head.subspan(first), options, [&](Row row, TableLayout& layout) {
     while (row.size() > kCriteoColumns && row.back().empty()) row.pop_back();
-    layout.columns = {{"label", Kind::kLabel}};
-    for (size_t i = 1; i < kCriteoColumns; ++i) {
-      layout.columns.push_back(
-          i <= kCriteoNumbers
-              ? Column{fmt::format("i{}", i), Kind::kNumber, true}
-              : Column{fmt::format("c{}", i - kCriteoNumbers), Kind::kCategory, true});
-    }
-    return row.size() == kCriteoColumns && UsualLabel(row[0]);
+    layout.columns = CriteoColumns();
+    return row.size() == kCriteoColumns && UsualLabel(row[0]) &&
+           IsCriteos(head, layout.separator, options);
   });
 }
 

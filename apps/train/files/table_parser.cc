@@ -9,6 +9,7 @@
 #include <set>
 
 #include "apps/train/files/column_evidence.h"
+#include "apps/train/files/commented_header.h"
 #include "apps/train/files/moved_columns.h"
 #include "apps/train/files/row_parser.h"
 #include "apps/train/files/stray_lines.h"
@@ -20,6 +21,8 @@ namespace paceline {
 namespace {
 
 using Kind = Column::Kind;
+using Names = Column::Names;
+using Spaces = Column::Spaces;
 
 // Below 1, since as an id an amount is mostly noise.
 constexpr float kPossibleIdValue = 0.5;
@@ -35,12 +38,21 @@ struct WatchedColumn : Column {
   std::string point_giver;  // The column on whose stray points alone its own would be decimal.
   bool was_of_numbers = comma_numbers;  // In the model's earlier data.
   bool is_set = false;                  // In the present row.
+  bool joined_digits = false;           // It has read a cell such as 108 136 as a number.
   CommaEvidence commas;
+  SpaceEvidence spaced;
   OutcomeEvidence outcome;
 
   // Whether a value that looks like a number is keyed as one, and as an id.
   bool IsUntyped() const {
     return kind == Kind::kAny || (kind == Kind::kMulti && single_kind == Kind::kAny);
+  }
+
+  Spacing SpacingOf(bool words) const { return {words, names == Names::kAsWritten}; }
+
+  uint64_t KeyOfName(std::string_view text) const {
+    if (names == Names::kWithoutPointZero) text = WithoutPointZero(text);
+    return HashOf(names == Names::kAsWritten ? text : UsualTruth(text), seed);
   }
 };
 
@@ -73,21 +85,41 @@ void WatchForOddNumbers(WatchedColumn& column, std::string_view cell, bool numbe
                           Excerpt(column.name), Excerpt(column.odd_cell));
 }
 
-// Whether SplitList would make anything else of it.
-bool WouldSplit(std::string_view name, bool any_words) {
-  Cells values;
-  SplitList(name, any_words, values);
-  return !values.empty() && values.front() != name;
+void NoteSpaces(WatchedColumn& column, std::string_view cell) {
+  if (column.kind != Kind::kAny || column.spaces == Spaces::kLists || !Has(cell, ' ')) return;
+  column.spaced.Add(cell);
+}
+
+void SettleSpaces(WatchedColumn& column) {
+  if (column.spaces == Spaces::kUnsettled && column.spaced.ReadsWellAsLists() &&
+      !column.joined_digits)
+    column.spaces = Spaces::kLists;
+}
+
+bool AreSpacedDigits(std::string_view cell) {
+  return Has(cell, ' ') && HasOnly(cell, "0123456789 ");
+}
+
+// What the model has read as numbers is scored so, and trained so unless the file shows lists.
+void RequireSpacedNumbers(const WatchedColumn& column, bool scoring) {
+  if (!column.joined_digits || column.spaced.ReadsWellAsNumbers()) return;
+  const bool is_settled = column.spaces != Spaces::kUnsettled;
+  if (is_settled && (scoring || column.kept)) return;
+  if (column.spaces == Spaces::kNumbers && !column.spaced.shows_list()) return;
+  throw InvalidArgument(fmt::format(
+      "column {0} holds {1}, so its spaces may separate values or belong to numbers: pass --multi "
+      "{0}, or {2} {0} for numbers",
+      Excerpt(column.name), Excerpt(column.spaced.either()), is_settled ? "--keep" : "--number"));
 }
 
 // `name` is one value, in a cell or in a list. See RequireWholeNames in continuity.cc.
 void NoteName(WatchedColumn& column, std::string_view name) {
   constexpr size_t kLongest = 64;
   if (column.kind != Kind::kAny && column.kind != Kind::kCategory) return;
-  if (column.spaced_name.empty() && WouldSplit(name, /*any_words=*/true))
+  if (column.spaced_name.empty() && WouldSplit(name, column.SpacingOf(/*words=*/true)))
     column.spaced_name = name.substr(0, kLongest);
   if (column.kind == Kind::kCategory && column.marked_name.empty() &&
-      WouldSplit(name, /*any_words=*/false))
+      WouldSplit(name, column.SpacingOf(/*words=*/false)))
     column.marked_name = name.substr(0, kLongest);
 }
 
@@ -98,7 +130,7 @@ void NoteMultiKeys(WatchedColumn& column, std::span<const Feature> features) {
 
 void NoteIfSplit(WatchedColumn& column, std::string_view name) {
   if (column.split_names && column.split_names->size() < kMostNamesToCheck &&
-      WouldSplit(name, /*any_words=*/true))
+      WouldSplit(name, column.SpacingOf(/*words=*/true)))
     column.split_names->emplace(name);
 }
 
@@ -117,9 +149,13 @@ class TableParser final : public RowParser {
         has_header_(layout.has_header),
         has_line_ends_(layout.has_line_ends),
         stray_lines_(layout.columns, options.known_labels),
-        unknown_header_(has_header_ || !options.scoring ? nullptr : options.knows) {
+        unknown_header_(has_header_ || !options.scoring ? nullptr : options.knows),
+        commented_header_(layout, options) {
     for (Column& column : layout.columns) columns_.push_back({std::move(column)});
     ForEachCell(lines, NoteCommas);
+    const Lines rows = lines.subspan(has_header_ ? 1 : 0);
+    ForEachCell(rows, NoteSpaces);
+    SettleNames(rows, options.scoring);
     if (options.can_read_again) ReportListsShown();
     ChooseDecimalMark(lines, layout.decimal_mark, options.scoring);
     if (options.scoring) return;
@@ -134,7 +170,7 @@ class TableParser final : public RowParser {
   }
 
   Outcome Parse(std::string_view line, Labels* labels, ParsedRow& row) override {
-    if (IsComment(line) && columns_[0].kind == Kind::kLabel) return Outcome::kNoRow;
+    if (IsComment(line) && columns_[0].kind == Kind::kLabel) return Skip(line);
     if (!SplitCells(line, separator_, cells_, storage_)) return Outcome::kQuoteStillOpen;
     if (Has(line, '\n')) NoteLineEnds(line);
     // With no label to miss, a row of empty cells is an example, and is owed its score.
@@ -144,7 +180,7 @@ class TableParser final : public RowParser {
     }
     while (cells_.size() > columns_.size() && cells_.back().empty()) cells_.pop_back();
     if (cells_.size() != columns_.size()) {
-      if (IsComment(line)) return Outcome::kNoRow;
+      if (IsComment(line)) return Skip(line);
       throw InvalidArgument(fmt::format("expected {} columns separated by {}, but found {}",
                                         columns_.size(), Excerpt({&separator_, 1}), cells_.size()));
     }
@@ -161,11 +197,14 @@ class TableParser final : public RowParser {
     return !has_header_ && !IsComment(line) && IsWideAsARow(line);
   }
 
+  void NoteComment(std::string_view line) override { commented_header_.Add(line); }
+
   TableLayout Finish(const Labels* labels) const override {
     stray_lines_.Finish();
     unknown_header_.Finish();
     for (const WatchedColumn& column : columns_) {
-      if (labels == nullptr) break;
+      RequireSpacedNumbers(column, /*scoring=*/labels == nullptr);
+      if (labels == nullptr) continue;
       if (column.read_comma_as_mark && !column.commas.doubt().empty()) {
         throw InvalidArgument(fmt::format(
             "column {0} holds {1}, so its commas may separate values or belong to numbers: "
@@ -186,6 +225,8 @@ class TableParser final : public RowParser {
           column.comma_numbers && may_be_guess && !column.commas.shows_number();
       // Among decimal points, a pair is a slip of the hand.
       if (column.has_pairs && !column.has_points) columns.back().comma_pairs = true;
+      if (column.joined_digits) columns.back().spaces = Spaces::kNumbers;
+      columns.back().commented_name = commented_header_.NameOf(columns.size() - 1);
     }
     return {separator_,    std::move(columns), has_header_,
             decimal_mark_, has_line_ends_,     needs_mark_};
@@ -197,6 +238,26 @@ class TableParser final : public RowParser {
       SplitCells(line, separator_, cells_, storage_);
       for (size_t i = 0; i < std::min(cells_.size(), columns_.size()); ++i)
         look(columns_[i], cells_[i]);
+    }
+  }
+
+  Outcome Skip(std::string_view comment) {
+    NoteComment(comment);
+    return Outcome::kNoRow;
+  }
+
+  // pandas writes all of a column's ids as 12.0 in a file in which one is missing. Only codes and
+  // versions come both with and without a point, and then 12 and 12.0 may differ.
+  void SettleNames(Lines rows, bool scoring) {
+    std::map<const Column*, std::set<bool>> points;
+    ForEachCell(rows, [&](const WatchedColumn& column, std::string_view cell) {
+      if (ParseNumber(cell)) points[&column].insert(Has(cell, '.'));
+    });
+    for (WatchedColumn& column : columns_) {
+      if (column.names != Names::kUnsettled) continue;
+      column.names = points[&column].size() == 2 ? Names::kWithPointZero : Names::kWithoutPointZero;
+      // The model is from before there were records.
+      if (scoring) column.names = Names::kAsWritten;
     }
   }
 
@@ -243,7 +304,9 @@ class TableParser final : public RowParser {
     WatchedColumn column{{.name = earlier.name,
                           .kind = earlier.kind,
                           .comma_lists = earlier.comma_lists,
-                          .single_kind = earlier.single_kind}};
+                          .single_kind = earlier.single_kind,
+                          .spaces = earlier.spaces,
+                          .names = earlier.names}};
     const auto number =
         MayBeNumber(column, cell) ? ParseSavedNumber(cell, decimal_mark_) : std::nullopt;
     if (column.kind == Kind::kNumber && !number) return HashOf(cell, column.seed);
@@ -265,6 +328,8 @@ class TableParser final : public RowParser {
       WatchedColumn& column = columns_[i];
       const std::string_view cell = cells_[i] == "\\N" ? "" : cells_[i];
       NoteCommas(column, cell);
+      NoteSpaces(column, cell);
+      SettleSpaces(column);
       const auto number =
           MayBeNumber(column, cell) ? ParseSavedNumber(cell, decimal_mark_) : std::nullopt;
       needs_mark_ = needs_mark_ || (MayBeNumber(column, cell) && DependsOnMark(cell));
@@ -324,7 +389,8 @@ class TableParser final : public RowParser {
     if (column.kind == Kind::kMulti)
       return column.IsUntyped() && !Has(cell, ',') && !Has(cell, ' ');
     return column.kind != Kind::kIgnored && column.kind != Kind::kCategory &&
-           !(column.comma_lists && Has(cell, ','));
+           !(column.comma_lists && Has(cell, ',')) &&
+           !(column.kind == Kind::kAny && column.spaces == Spaces::kLists && AreSpacedDigits(cell));
   }
 
   void AddFeatures(WatchedColumn& column, std::string_view cell, std::optional<double> number,
@@ -334,13 +400,14 @@ class TableParser final : public RowParser {
     column.is_set =
         number ? *number != 0 : !missing && (cell.size() > 5 || UsualLabel(cell) != 0.0);
     values_.clear();
-    if (!number && (any || column.kind == Kind::kMulti)) SplitList(cell, !any, values_);
+    if (!number && (any || column.kind == Kind::kMulti))
+      SplitList(cell, column.SpacingOf(!any), values_);
     NoteIfSplit(column, cell);
     // Each value of a list counts as it would alone in the cell.
     for (const std::string_view value : values_) {
       const std::optional<double> amount = column.IsUntyped() ? ParseNumber(value) : std::nullopt;
       amount ? AddNumber(column, value, *amount, row)
-             : row.features.push_back({HashOf(value, column.seed)});
+             : row.features.push_back({column.KeyOfName(value)});
       NoteName(column, value);
       NoteIfSplit(column, value);
     }
@@ -351,6 +418,7 @@ class TableParser final : public RowParser {
     if (!values_.empty()) return;
     if (any) WatchForOddNumbers(column, cell, number.has_value(), row);
     if (number) {
+      column.joined_digits = column.joined_digits || (any && AreSpacedDigits(cell));
       column.has_points = column.has_points || Has(cell, '.');
       column.read_comma_as_mark = column.read_comma_as_mark || (any && Has(cell, ','));
       column.comma_numbers = column.comma_numbers || column.read_comma_as_mark;
@@ -361,7 +429,7 @@ class TableParser final : public RowParser {
                                         Excerpt(column.name), Excerpt(cell)));
     }
     NoteName(column, cell);
-    row.features.push_back({HashOf(column.kind == Kind::kNumber ? "" : cell, column.seed)});
+    row.features.push_back({column.KeyOfName(column.kind == Kind::kNumber ? "" : cell)});
   }
 
   char separator_;
@@ -369,6 +437,7 @@ class TableParser final : public RowParser {
   bool has_line_ends_;  // In this table, or in the one that the model was trained on.
   StrayLines stray_lines_;
   UnknownHeader unknown_header_;
+  CommentedHeader commented_header_;
   char decimal_mark_ = '.';
   bool needs_mark_ = false;
   std::vector<WatchedColumn> columns_;

@@ -14,12 +14,6 @@ namespace {
 constexpr size_t kRowsCompared = 200;
 constexpr double kHighestFirstName = 2;  // R begins with V1, which may have been the label.
 
-bool IsWord(std::string_view cell) {
-  const auto is_letter = [](unsigned char c) { return absl::ascii_isalpha(c) || c >= 0x80; };
-  return !IsMissing(cell) && !ParseNumber(cell) && !UsualLabel(cell) &&
-         std::ranges::any_of(cell, is_letter);
-}
-
 bool HasNoDigit(std::string_view cell) { return std::ranges::none_of(cell, absl::ascii_isdigit); }
 
 // As f2 follows f1.
@@ -43,6 +37,12 @@ bool AreNumberedNames(const Cells& cells) {
 bool IsNumber(std::string_view cell) { return ParseNumber(cell).has_value(); }
 
 }  // namespace
+
+bool IsWord(std::string_view cell) {
+  const auto is_letter = [](unsigned char c) { return absl::ascii_isalpha(c) || c >= 0x80; };
+  return !IsMissing(cell) && !ParseNumber(cell) && !UsualLabel(cell) &&
+         std::ranges::any_of(cell, is_letter);
+}
 
 void UnknownHeader::Add(const Cells& cells, std::span<const Feature> features) {
   if (!knows_) return;

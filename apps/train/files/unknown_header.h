@@ -9,6 +9,9 @@
 
 namespace paceline {
 
+// Whether it may name a column: it has a letter, and is no number, label or missing value.
+bool IsWord(std::string_view cell);
+
 // Refuses a table to score whose first line may be a header, though the model knows no column
 // names: a line of words that the model has never met, among rows that are not like that.
 class UnknownHeader {

@@ -1,25 +1,15 @@
-"""Wrong answer. CHANGELOG: `paceline table set` refuses to make the own tables of Paceline forget, and
-training.md: `predict` reads a table as the last training file was. An operator gives every sparse
-table an expiry. `click.columns` takes it, the record of the columns expires during the next run, and
-`predict` silently gives other scores, since it has forgotten `--category`. Cause: RequireRecordsKept
-(cli/table.cc) knows only names that begin with "paceline.", and LoadReading takes an empty record for
-none. With --control that table is left alone.
+"""An operator gives every sparse table an expiry. `click.columns` took it, and once its record had
+expired, `predict` forgot `--category`.
+
+The control leaves that table alone.
+Promise: docs/training.md (Scoring new files)
 """
 
 import random
-import subprocess
 
-from verdict import conclude, need, on_cluster
+from clicks import cli, ok
 
-
-def cli(job, *words):
-    return subprocess.run(["paceline", *map(str, words), "--job", job], capture_output=True, text=True)
-
-
-def ok(job, *words):
-    done = cli(job, *words)
-    need(done.returncode == 0, done.stderr)
-    return done.stdout
+from verdict import conclude, on_cluster
 
 
 def main(job, folder, control):

@@ -1,35 +1,23 @@
-"""Needless error, and data that can never be trained. training.md: after an interrupted run, the same
-data trains exactly the examples that were not saved. After `paceline table set click.rows
-expire_after=N`, which deploy.md advises for a table that grows, that run is refused ("table has since
-been dropped, or its rows have expired"), though every feature has its row. So is a rerun of a whole
-run, and `--epochs 2` (--whole). Cause: nobody pushes to the row with the random number of the model, so it
-expires. FingerprintOf (model_life.cc) then gives no fingerprint, and a pass that was finished or left
-refuses a loop with none. With --control the table has no expiry.
+"""Once `click.rows` had an expiry, `train` refused to finish an interrupted run, or to add an epoch
+to a whole one (--whole), as if the model had been dropped.
+
+The control has no expiry.
+Promise: docs/training.md (Running it again)
 """
+# Variants: --whole
 
 import random
 import subprocess
+import sys
 
-from verdict import conclude, need, on_cluster
+from clicks import cli, ok
 
+import paceline
 
-def cli(job, *words):
-    return subprocess.run(["paceline", *map(str, words), "--job", job], capture_output=True, text=True)
-
-
-def ok(job, *words):
-    done = cli(job, *words)
-    need(done.returncode == 0, done.stderr)
-    return done.stdout
+from verdict import conclude, on_cluster, wait_until
 
 
-# Variants: --whole
 def main(job, folder, control):
-    import sys
-    import time
-
-    import paceline
-
     draw = random.Random(1)
     for day in "123":
         rows = "".join(f"{draw.randrange(2)},a{draw.randrange(10)}\n" for _ in range(4000))
@@ -46,8 +34,7 @@ def main(job, folder, control):
             ["paceline", "train", folder / "3.csv", *flags, "--step-time=0.2", "--job", job],
             stderr=subprocess.DEVNULL,
         )
-        while paceline.status(job)["examples"] < 8100:
-            time.sleep(0.1)
+        wait_until(lambda: paceline.status(job)["examples"] >= 8100, "some steps")
         run.terminate()
         run.wait()
     again = cli(job, "train", folder / "3.csv", *flags, f"--epochs={1 + whole}")

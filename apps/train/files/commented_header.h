@@ -1,0 +1,28 @@
+// NumPy writes a header as a comment. Such a table's columns go by their numbers, so the names
+// only show when they have changed places.
+#pragma once
+
+#include "apps/train/files/cells.h"
+#include "apps/train/files/columns.h"
+
+namespace paceline {
+
+class CommentedHeader {
+ public:
+  CommentedHeader(const TableLayout& layout, const ColumnOptions& options);
+
+  // Throws InvalidArgument if the comment gives a column the name that another has had.
+  void Add(std::string_view comment);
+  // The first that the column has had, or none.
+  const std::string& NameOf(size_t column) const { return columns_[column].commented_name; }
+
+ private:
+  void RequireInPlace(const Column& column, const std::string& name) const;
+
+  char separator_;
+  bool has_header_;
+  std::vector<Column> columns_;
+  std::vector<Column> named_;  // In this file, and in the model's earlier ones.
+};
+
+}  // namespace paceline

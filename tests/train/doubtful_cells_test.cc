@@ -1,0 +1,107 @@
+// Cells and tables that could be read in two ways.
+#include "train/click_formats_fixture.h"
+
+namespace paceline {
+namespace {
+
+using DoubtfulCellsTest = ClickFormatsTest;
+
+std::string Tags(std::string_view first, std::string_view second = "5") {
+  return fmt::format("click\ttags\n1\t{}\n0\t{}\n", first, second);
+}
+
+std::string Repeated(std::string_view text, int times) {
+  std::string all;
+  for (int i = 0; i < times; ++i) all += text;
+  return all;
+}
+
+TEST_F(DoubtfulCellsTest, OneListShowsThatAColumnsSpacesSeparateIds) {
+  const std::string lists = Tags("108 136", "7 12");
+  EXPECT_EQ(Parse(lists), Parse(Tags("108|136", "7|12")));
+  EXPECT_EQ(LastDay({lists, Tags("3"), Tags("1 136")}), LastDay({Tags("1|136")}));
+  EXPECT_EQ(Scored(Tags("7 12"), Tags("1 136")), Scored(lists, Tags("1|136")));
+}
+
+TEST_F(DoubtfulCellsTest, SpacedThousandsStayNumbers) {
+  const std::string numbers = Tags("108 136", "120 050");
+  EXPECT_EQ(Parse(numbers), Parse(Tags("108136", "120050")));
+  EXPECT_EQ(Parse(Tags("108 136", "1 250")), Parse(Tags("108136", "1250")));
+  EXPECT_EQ(LastDay({numbers, Tags("108 136")}), LastDay({Tags("108136")}));
+  EXPECT_EQ(Scored(numbers, Tags("108 136", "7 12")).at(0), Scored(numbers, numbers).at(0));
+}
+
+TEST_F(DoubtfulCellsTest, SpacesThatNothingExplainsAreRefused) {
+  EXPECT_THAT(ErrorOf(Tags("12 34", "1 050")), HasSubstr("--multi"));
+  EXPECT_THAT(ErrorOf(Tags("108 136")), HasSubstr("--multi"));
+  EXPECT_THAT(ErrorOf(Tags("1 136") + Repeated("0\t5\n", 200) + "0\t7 12\n"), HasSubstr("--multi"));
+  EXPECT_THROW(Scored(Tags("108"), Tags("108 136")), InvalidArgument);
+  ColumnOptions later = After(Tags("1 050"));
+  EXPECT_THAT(ErrorOf(Tags("108 136", "7 12"), later), HasSubstr("--keep"));
+  later.keep = {"tags"};
+  EXPECT_EQ(Parse(Tags("108 136", "7 12"), later), Parse(Tags("108136", "7|12")));
+}
+
+TEST_F(DoubtfulCellsTest, ANameInBracketsKeepsItsSpaces) {
+  for (const auto& [cell, plain] : std::vector<std::pair<std::string, std::string>>{
+           {"['New York']", "New York"},
+           {"[New York]", "New York"},
+           {"[\"St John's Wood\"]", "St John's Wood"},
+           {"['New York' 'San Jose']", "New York|San Jose"},
+           {"\"['New York'\n 'Rome']\"", "New York|Rome"},
+           {"[  1.5 108.    nan]", "1.5|108|nan"}}) {
+    EXPECT_EQ(Parse(Tags(cell)), Parse(Tags(plain))) << cell;
+  }
+  const ColumnOptions multi{.multi = {"tags"}};
+  EXPECT_EQ(Parse(Tags("['New York']"), multi), Parse(Tags("New York|"), multi));
+  EXPECT_EQ(Parse(Tags("[red blue]"), multi), Parse(Tags("red|blue"), multi));
+}
+
+TEST_F(DoubtfulCellsTest, ACategoryIsTheSameWhicheverToolWroteIt) {
+  const ColumnOptions category{.category = {"tags"}};
+  EXPECT_EQ(Parse(Tags("True", "FALSE")), Parse(Tags("true", "false")));
+  const std::string whole = Tags("12", "-3");
+  const std::string pointed = Tags("12.0", "-3.0");
+  for (const std::string& trained : {whole, pointed})
+    EXPECT_EQ(Scored(trained, whole, category), Scored(trained, pointed, category));
+  for (const std::string& codes : {Tags("250", "250.0"), Tags("1.1", "1.10"), Tags("07", "7")}) {
+    const auto rows = Scored(codes, codes, category);
+    EXPECT_NE(rows.at(0), rows.at(1)) << codes;
+  }
+}
+
+TEST_F(DoubtfulCellsTest, FortyColumnsAreCriteosOnlyIfTheirCellsFit) {
+  const auto table = [](const char* number, const char* category) {
+    const std::string cells = Repeated(number, 13) + Repeated(category, 26);
+    return fmt::format("1{0}\n0{0}\n", cells);
+  };
+  const auto is_criteos = [&](const std::string& text, const ColumnOptions& options = {}) {
+    return After(text, options).earlier.layout.columns.back().name == "c26";
+  };
+  const std::string criteo = table(",3", ",68fd1e64");
+  const std::string amounts = table(",3", ",2.5");
+  EXPECT_TRUE(is_criteos(table(",3", ",red")));
+  for (const std::string& other : {amounts, table(",a", ",red"), table(",3", ",a|b")})
+    EXPECT_FALSE(is_criteos(other)) << other;
+  EXPECT_TRUE(is_criteos(amounts, {.ignore = {"C3"}}));
+  EXPECT_TRUE(is_criteos(amounts, After(criteo)));
+  EXPECT_FALSE(is_criteos(criteo, After(amounts)));
+  EXPECT_THAT(ErrorOf(table(",a", ",68fd1e64")), HasSubstr("must hold a number"));
+  EXPECT_THAT(ErrorOf(table(",3", ",yes")), HasSubstr("--label"));
+}
+
+TEST_F(DoubtfulCellsTest, ACommentShowsThatColumnsHaveChangedPlaces) {
+  const std::string rows = "1,x,y\n0,z,w\n";
+  const std::string trained = "# label,a,b\n" + rows;
+  const std::string swapped = "# label,b,a\n" + rows;
+  for (const std::string& text : {swapped, trained + swapped, std::string("# b,a\ny,x\n")})
+    EXPECT_THROW(Scored(trained, text), InvalidArgument) << text;
+  EXPECT_THROW(LastDay({trained, rows, swapped}), InvalidArgument);
+  for (const char* text : {"# a,b\nx,y\nz,w\n", "x,y\nz,w\n", "# made today, by me\nx,y\nz,w\n"})
+    EXPECT_EQ(Scored(trained, text), Scored(trained, trained)) << text;
+  EXPECT_NO_THROW(LastDay({"# 1,x,y\n" + rows, "# 1,y,x\n" + rows}));
+  EXPECT_NO_THROW(LastDay({trained, "# label,a,b,c\n1,x,y,p\n0,z,w,q\n", trained}));
+}
+
+}  // namespace
+}  // namespace paceline
