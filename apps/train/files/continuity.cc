@@ -23,18 +23,13 @@ const Column* Find(const Columns& columns, const std::string& name) {
   return found == columns.end() ? nullptr : &*found;
 }
 
-const Column* FindEarlier(const EarlierData& earlier, const std::string& name) {
+// Columns of one name go by their `place` among those.
+const Column* FindEarlier(const EarlierData& earlier, const std::string& name, size_t place = 0) {
+  for (const Column& column : earlier.layout.columns) {
+    if (column.name == name && place-- == 0) return &column;
+  }
   const Column* found = Find(earlier.layout.columns, name);
   return found != nullptr ? found : Find(earlier.absent, name);
-}
-
-// Columns of one name go by their order.
-const Column& Namesake(const EarlierData& earlier, const Column& first, size_t place) {
-  if (place == 0) return first;
-  for (const Column& column : earlier.layout.columns) {
-    if (column.name == first.name && place-- == 0) return column;
-  }
-  return first;
 }
 
 bool AreNumbered(const Columns& columns) {
@@ -176,13 +171,12 @@ void RequireContinuity(const ColumnOptions& options, const TableLayout& layout) 
 void ReadAsBefore(const ColumnOptions& options, TableLayout& layout) {
   std::map<std::string, size_t> met;
   for (Column& column : layout.columns) {
-    const Column* known = FindEarlier(options.earlier, column.name);
+    const Column* known = FindEarlier(options.earlier, column.name, met[column.name]++);
     if (known != nullptr) {
-      const Column& same = Namesake(options.earlier, *known, met[column.name]++);
-      column.spaces = same.spaces;
-      column.names = same.names;
-      if (same.kind != Kind::kLabel || column.kind == Kind::kLabel)
-        column.commented_name = same.commented_name;
+      column.spaces = known->spaces;
+      column.names = known->names;
+      if (known->kind != Kind::kLabel || column.kind == Kind::kLabel)
+        column.commented_name = known->commented_name;
     }
     if (std::ranges::count(layout.columns, column.name, &Column::name) > 1) continue;
     if (known != nullptr) {
