@@ -46,6 +46,18 @@ def test_the_padding_row_outlives_expiry(worker, make):
     assert not torch.equal(model(torch.tensor([2])), trained)
 
 
+def test_the_padding_row_outlives_an_expiry_that_comes_amid_a_loop(worker):
+    model = pt.convert(nn.Embedding.from_pretrained(torch.ones(6, 3), freeze=False, padding_idx=0))
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    for at in optimizer.steps(range(20)):
+        if at == 1:
+            paceline.set_table("weight", worker.job, expire_after=8)
+        model(torch.tensor([1])).sum().backward()
+        optimizer.step()
+        optimizer.zero_grad()
+    assert_close(model(torch.tensor([0, 2])), torch.tensor([[1.0] * 3, [0.0] * 3]))
+
+
 def test_a_frozen_table_is_not_left_to_expire(worker):
     rows = torch.rand(6, 3)
     model = nn.Sequential(nn.Embedding.from_pretrained(rows.clone()), nn.Linear(3, 1))

@@ -32,11 +32,13 @@ class Expiry:
         self._model, self._worker = model, worker
         self._expiring: dict[str, Table] = {}
         self._paddings: list[tuple[str, int]] = []
+        self._epoch = worker._catalog.epoch()  # It rises with each `table set`.
 
     def scan(self, timeout: float | None) -> None:
         """Asks the job, since `paceline table set` may have changed what the script declared."""
+        epoch = self._worker._catalog.epoch()
         stored = self._worker.tables(timeout=timeout)
-        self._expiring, self._paddings = {}, []
+        self._epoch, self._expiring, self._paddings = epoch, {}, []
         for module in self._model.modules():
             weight, padding = table_of(module), vars(module).get("padding_idx")
             if weight is None:
@@ -48,7 +50,7 @@ class Expiry:
 
     def keep_alive(self, trained: Collection[str], timeout: float | None) -> list[Part]:
         """For each push: a zero gradient for the padding rows, which would else become random."""
-        if self._frozen(trained):
+        if self._worker._catalog.epoch() != self._epoch or self._frozen(trained):
             self.scan(timeout)
             if frozen := self._frozen(trained):
                 raise InvalidArgument(
