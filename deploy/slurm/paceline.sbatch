@@ -153,7 +153,7 @@ trap finish EXIT
 # `init` has just made this job, under a new id, so no earlier run's data can be missing from it.
 paceline found --timeout 300 >/dev/null
 # By name, since the runs so far may have trained nothing.
-if newest=$(cd "$checkpoints" 2>/dev/null && compgen -G 'checkpoint-*[0-9]' | sort -V | tail -n 1); then
+if newest=$(cd "$checkpoints" 2>/dev/null && compgen -G 'checkpoint-*' | grep -Ex 'checkpoint-[0-9]+' | sort -V | tail -n 1); then
   paceline restore "$checkpoints/$newest" --timeout 300
 fi
 save() { paceline checkpoint "$checkpoints" --keep 3; }
