@@ -81,12 +81,13 @@ void PlaceEtcd(std::vector<Site>& sites, const Layout& layout, Job& job) {
 std::vector<HostSpec> ParseHosts(std::string_view text) {
   std::vector<HostSpec> hosts;
   for (const auto line : absl::StrSplit(std::string(text), '\n')) {
-    const std::vector<std::string> words =
+    std::vector<std::string> words =
         absl::StrSplit(line.substr(0, line.find('#')), absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
     if (words.empty()) continue;
     if (words.size() > 2) {
       throw InvalidArgument(fmt::format("'{}' is not of the form HOST ZONE", std::string(line)));
     }
+    words[0] = ParseAddress(words[0] + ":0").host;  // An IPv6 address may be in brackets.
     if (std::ranges::find(hosts, words[0], &HostSpec::host) != hosts.end()) {
       throw InvalidArgument(fmt::format("the host {} is listed twice", words[0]));
     }
