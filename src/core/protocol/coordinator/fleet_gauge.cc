@@ -35,7 +35,8 @@ void FleetGauge::Review() {
 }
 
 void FleetGauge::MeasurePace(const std::vector<Client*>& live) {
-  pace_seconds_ = live.size() < 2 ? 0 : MedianOf(live, &pb::WorkerBeat::step_seconds);
+  median_step_seconds_ = MedianOf(live, &pb::WorkerBeat::step_seconds);
+  pace_seconds_ = live.size() < 2 ? 0 : median_step_seconds_;
   const float cycle = MedianOf(live, &pb::WorkerBeat::cycle_seconds);
   if (cycle > 0 || live.empty()) cycle_ = FromSeconds(cycle);
 }

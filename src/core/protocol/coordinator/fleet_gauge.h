@@ -11,7 +11,9 @@ class FleetGauge {
 
   void Review();
 
-  // The median step; 0 if unknown, or if there is no fleet to keep up with.
+  // 0 if unknown.
+  float median_step_seconds() const { return median_step_seconds_; }
+  // The same, but also 0 if there is no fleet to keep up with.
   float pace_seconds() const { return pace_seconds_; }
   // The median step with its input, as last known; 0 before that.
   Duration cycle() const { return cycle_; }
@@ -26,6 +28,7 @@ class FleetGauge {
   const Ledger& ledger_;
   ClientRoster& clients_;
   Time reviewed_;
+  float median_step_seconds_ = 0;
   float pace_seconds_ = 0;
   Duration cycle_{};
   Duration allowance_{};

@@ -25,6 +25,7 @@ class WorkerWatch {
   // stuck.
   void Review(bool servers_at_fault);
 
+  float median_step_seconds() const { return fleet_.median_step_seconds(); }
   float pace_seconds() const { return fleet_.pace_seconds(); }
   // Such as "w3 at clock 5"; empty if nobody waits.
   const std::string& waiting_for() const { return waiting_for_; }
