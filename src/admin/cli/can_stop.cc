@@ -31,7 +31,7 @@ int CanStop(const CanStopOptions& options) {
   const auto harmless = [&] {
     Report report = reporter.Take();
     AddLinksOfEtcd(reporter.job(), report);
-    const std::set<std::string> nodes = SelectNodes(report, options.places);
+    const std::set<std::string> nodes = NodesThatStopWith(report, options.places);
     RequireSightOfEtcd(report, options.places);
     cost = CostOfStopping(report, nodes);
     return cost.empty();

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "admin/process/poll.h"
+#include "core/base/host_name.h"
 #include "runtime/net/address.h"
 
 namespace paceline {
@@ -90,6 +91,18 @@ std::set<std::string> SelectNodes(const Report& report, const std::vector<std::s
     if (!found) throw InvalidArgument(fmt::format("no node, host or zone is named '{}'", place));
   }
   return names;
+}
+
+std::set<std::string> NodesThatStopWith(const Report& report, std::vector<std::string> places) {
+  std::set<std::string> hosts;
+  std::set<std::string> in_zones;
+  for (const NodeReport& node : report.nodes) {
+    const std::string host(HostOf(node.address));
+    if (node.kind != NodeKind::kEtcd) hosts.insert(host);
+    if (std::ranges::count(places, node.zone) > 0) in_zones.insert(host);
+  }
+  if (hosts.size() > 1) places.insert(places.end(), in_zones.begin(), in_zones.end());
+  return SelectNodes(report, places);
 }
 
 std::string CostOfStopping(const Report& report, const std::set<std::string>& nodes) {

@@ -16,6 +16,9 @@ const pb::Status::Replica* FindAssigned(const pb::Status& status, const std::str
 
 // The nodes that have one of these names, hosts or zones. Throws InvalidArgument if one has none.
 std::set<std::string> SelectNodes(const Report& report, const std::vector<std::string>& places);
+// Likewise, but a zone stops whole hosts, whichever zone their other entries name. Only the zones
+// of a job on one host are mere labels.
+std::set<std::string> NodesThatStopWith(const Report& report, std::vector<std::string> places);
 
 // What the job would be left without if these nodes stopped now; empty if it would go on.
 std::string CostOfStopping(const Report& report, const std::set<std::string>& nodes);

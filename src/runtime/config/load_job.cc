@@ -1,5 +1,9 @@
 #include <absl/strings/ascii.h>
 
+#include <map>
+#include <set>
+
+#include "core/base/host_name.h"
 #include "runtime/config/files.h"
 #include "runtime/config/home.h"
 #include "runtime/config/job.h"
@@ -131,6 +135,23 @@ void ReadBehaviour(TomlSection& top, Job& job) {
   if (const auto section = top.Section("resources")) job.resources = ReadResources(*section);
 }
 
+// An entry with no zone is in that of its host, if the other entries there agree on one.
+void FillInZones(Job& job) {
+  std::vector<NodeSpec*> nodes;
+  nodes.reserve(job.etcd_members.size() + job.coordinators.size() + job.servers.size());
+  for (NodeSpec& node : job.etcd_members) nodes.push_back(&node);
+  for (NodeSpec& node : job.coordinators) nodes.push_back(&node);
+  for (NodeSpec& node : job.servers) nodes.push_back(&node);
+  std::map<std::string_view, std::set<std::string>> zones;  // By host.
+  for (const NodeSpec* node : nodes) {
+    if (!node->zone.empty()) zones[HostOf(node->address)].insert(node->zone);
+  }
+  for (NodeSpec* node : nodes) {
+    const std::set<std::string>& named = zones[HostOf(node->address)];
+    if (named.size() == 1) node->zone = *named.begin();
+  }
+}
+
 }  // namespace
 
 Job ReadJobFile(const fs::path& path) {
@@ -161,6 +182,7 @@ Job ReadJobFile(const fs::path& path) {
     job.servers.push_back(ReadServer(section, folder));
   }
   top.RefuseUnknownKeys();
+  FillInZones(job);
   try {
     CheckJob(job);
   } catch (const JobMistake& mistake) {
