@@ -4,6 +4,7 @@ control no rollback is interrupted.
 
 Promise: docs/slurm.md: if the folder holds a checkpoint, the job goes on from the newest
 """
+
 import os
 import re
 import signal
