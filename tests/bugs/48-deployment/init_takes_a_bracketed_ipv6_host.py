@@ -12,8 +12,9 @@ from verdict import CONTROL, conclude, in_folder
 
 def main(folder):
     Path(folder, "hosts").write_text("::1\n" if CONTROL else "[::1]\n")
-    words = "paceline init --job job --hosts hosts --replicas 1 --shards 1".split()
-    if subprocess.run(words, cwd=folder, capture_output=True).returncode == 2 and not CONTROL:
+    command = "paceline init --job job --hosts hosts --replicas 1 --shards 1"
+    init = subprocess.run(command.split(), cwd=folder, capture_output=True)
+    if init.returncode == 2 and not CONTROL:
         return False
     return "[[::1]]:" in Path(folder, "job/job.toml").read_text()
 
