@@ -7,6 +7,7 @@ from types import GeneratorType
 from typing import Any
 
 from paceline._errors import StepDropped
+from paceline._repeat import Repeat
 from paceline._rewind import Rewinder
 from paceline._source_state import changes, plain_state
 from paceline._spare import Spares, differs, is_standard
@@ -41,6 +42,7 @@ class Account:
         self.rewinder = rewinder
         self.looks_ahead = False  # Its latest loop has prefetch=.
         self.source_holds_batches = False  # As a list does.
+        self.source_has_position = True  # Which the script might read for its cursor.
         self.changed_below = 0  # One past the last of those that a body has changed in place.
         self.source_state: dict[str, Any] = {}  # As the latest draw has left it.
         self.draw_changes_state = False
@@ -92,7 +94,7 @@ class Account:
             step._mark_retry()
         if entry.is_spent:
             self._give_up(entry)
-        step._cursor, batch = entry.cursor, entry.batch
+        step._repeat, batch = self._repeat_with_next(step._repeat), entry.batch
         if self.source_holds_batches and not entry.is_repeat:
             entry.given = batch
         if isinstance(batch, Iterator) and is_standard(batch):
@@ -126,6 +128,14 @@ class Account:
     def leave_out(self, entry: Entry) -> None:
         entry.acknowledge_drop()
         self._entries.remove(entry)
+
+    def _repeat_with_next(self, before: Repeat) -> Repeat:
+        entry, *later = self.waiting()
+        if entry.cursor is not None:
+            return Repeat(entry.cursor, is_whole=True)
+        is_whole = False if any(it.cursor is not None for it in later) else None
+        is_behind = self.source_has_position and any(it.is_repeat for it in later)
+        return Repeat(before.cursor, is_whole, is_behind, entry.batch if is_behind else None)
 
     def _strike_off(self, step: Step) -> None:
         entries = self.in_step(step)

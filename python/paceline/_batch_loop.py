@@ -17,6 +17,7 @@ class BatchLoop(Loop[Any]):
         steps: Steps,
         batches: Iterable[Any],
         accounts: LeftAccounts,
+        is_stopped: Callable[[], bool],
         micro_batches: int | None,
         prefetch: Callable[[Any], None] | None,
         timeout: float | None,
@@ -24,6 +25,8 @@ class BatchLoop(Loop[Any]):
         super().__init__(steps, micro_batches, timeout)
         self._batches, self._source, self._prefetch = batches, iter(batches), prefetch
         self._accounts, self._account = accounts, accounts.open(batches, self._source)
+        self._is_stopped = is_stopped
+        self._account.source_has_position = self._source is batches or not _keeps_its_order(batches)
         self._account.looks_ahead = prefetch is not None
         holds = isinstance(batches, list | tuple) or hasattr(batches, "__array__")
         self._account.source_holds_batches = holds
@@ -94,7 +97,8 @@ class BatchLoop(Loop[Any]):
 
     def _begin(self) -> Step:
         self._follow_rollback()
-        while not self._has_batch():
+        # The next loop may have another iterator, so it draws no batch that it cannot train.
+        while not (self._is_stopped() or self._has_batch()):
             if not self._account.oldest_step():
                 self.close()
                 self._accounts.close(self._account)
@@ -153,15 +157,9 @@ class BatchLoop(Loop[Any]):
 
     def _trim(self, step: Step, limit: int) -> Iterator[Any]:
         for taken in range(limit):
-            if step.ticket or (taken and self._is_full(step)) or not self._has_batch():
+            if step.ticket or (taken and _is_full(step)) or not self._has_batch():
                 return
             yield self._hand_out(step)
-
-    def _is_full(self, step: Step) -> bool:
-        """The repeat of a step with a cursor ends where that did, since it takes that cursor."""
-        if step._cursor is not None:
-            return True
-        return step.out_of_time() and all(it.cursor is None for it in self._account.waiting())
 
     def _has_batch(self, count: int = 1) -> bool:
         missing = count - len(self._account.waiting())
@@ -187,6 +185,12 @@ class BatchLoop(Loop[Any]):
             pass
         finally:
             self._account.settle()
+
+
+def _is_full(step: Step) -> bool:
+    """The repeat of a step with a cursor ends where that did, since it takes that cursor."""
+    is_whole = step._repeat.is_whole
+    return step.out_of_time() if is_whole is None else is_whole
 
 
 def _keeps_its_order(batches: Any) -> bool:

@@ -3,6 +3,7 @@
 from paceline._account import Account
 from paceline._bookmark import Bookmark
 from paceline._errors import InvalidArgument
+from paceline._repeat import carries
 
 
 class LookAhead:
@@ -19,18 +20,10 @@ class LookAhead:
 
     def check(self, cursor: bytes) -> None:
         """Before the step in hand is pushed with it."""
-        self._suits_cursors = _carries(self._account.latest_batch(), cursor)
+        self._suits_cursors = carries(self._account.latest_batch(), cursor)
         if not (self._suits_cursors or all(it.is_repeat for it in self._account.waiting())):
             raise InvalidArgument(
                 "prefetch= has drawn the next batch, so a cursor from its source would skip that. "
                 "Read worker.cursor before the loop, which then draws none early. Or take each "
                 "cursor's bytes along: steps((it, dumps(loader.state_dict())) for it in loader)"
             )
-
-
-def _carries(batch: object, cursor: bytes) -> bool:
-    if isinstance(batch, dict):
-        batch = tuple(batch.values())
-    if isinstance(batch, tuple):
-        return any(_carries(it, cursor) for it in batch)
-    return isinstance(batch, bytes) and batch == cursor

@@ -55,7 +55,7 @@ class ItemFeed(Feed):
     def __init__(self, shared: Pass, per_step: int, ahead: int, ended: EndedPasses) -> None:
         self._batch, self._described = shared.batch, describe_pass(shared, per_step, ahead)
         self.step_items = shared.batch * per_step
-        self._smallest = shared.batch if shared.drop_last else 1
+        self._taken = self._offered = 0  # The open step's items, counted only for drop_last.
         self._shared, self._ended, self._has_begun = shared, ended, False
 
     def next_step(self, begin: Begin) -> Step | None:
@@ -64,19 +64,35 @@ class ItemFeed(Feed):
             self._has_begun = True
         if (step := begin(*self._described)) is None:
             self._ended.end_loop(self._shared)
+        elif self._shared.drop_last:
+            self._taken, self._offered = 0, _offered(step)
         return step
 
     def take(self, step: Step) -> Items | None:
-        items = _numbers(step._take(self._batch))
-        return items if items.size >= self._smallest else None
+        if not self._shared.drop_last:
+            items = _numbers(step._take(self._batch))
+            return items if items.size else None
+        rest = self._offered - self._taken
+        may_be_filled = 0 < rest < self._batch and not self._is_left_over(step, rest)
+        items = _numbers(step._take(0 if may_be_filled else self._batch))
+        self._taken += items.size
+        return items if items.size == self._batch else None
 
     def extend(self, step: Step, timeout: float | None) -> None:
         step._extend(self._batch, timeout)
+        self._offered = _offered(step)
 
     def upcoming(self, step: Step, count: int) -> list[Items]:
         items = _numbers(step._upcoming(count * self._batch))
         whole = items.size // self._batch  # A short one may yet be filled up.
         return list(items[: whole * self._batch].reshape(whole, self._batch))
+
+    def _is_left_over(self, step: Step, rest: int) -> bool:
+        """Whether the offer's `rest` is the last of the pass, or just what its size leaves over."""
+        progress = step.pass_progress()
+        others = round((progress.total - progress.trained) * self.step_items) - self._offered
+        is_remainder = rest == self._shared.items % self._batch and others % self._batch == 0
+        return others <= 0 or is_remainder
 
 
 class PassLoop(Loop[Any]):
@@ -149,7 +165,7 @@ def offer_at_least(step: Step, items: int, timeout: float | None) -> int:
 
 
 def _offered(step: Step) -> int:
-    return sum(end - begin for begin, end in step._offered().tolist())
+    return int(np.diff(step._offered()).sum())
 
 
 def _numbers(ranges: NDArray[np.int64]) -> Items:

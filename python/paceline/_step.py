@@ -11,6 +11,7 @@ from paceline import _convert, _loans, _native
 from paceline._bookmark import Bookmark
 from paceline._errors import InvalidArgument
 from paceline._read import Read, mode_and_bound
+from paceline._repeat import Repeat
 from paceline._table import Catalog, Queries, Request, Table, Updates
 
 ByTable = float | Mapping[Any, float]
@@ -75,8 +76,8 @@ class Step:
         self._ticket = Ticket(catalog.connection, _native.Handle())
         self._was_interrupted = False  # Its latest wait has failed, or its `for` was left.
         self._after_read: Callable[[Read], None] | None = None
-        # As pushed. A repeat takes its dropped step's, since the loader has moved on by then.
-        self._cursor: bytes | None = None
+        self._cursor: bytes | None = None  # As pushed.
+        self._repeat = Repeat()
         self._check_cursor: Callable[[bytes], None] | None = None
         self._loop: int | None = None  # Its number, if it is over the script's own batches.
 
@@ -176,9 +177,10 @@ class Step:
         if cursor is not None:
             if not isinstance(cursor, bytes | bytearray | memoryview):
                 raise InvalidArgument(f"a cursor must be bytes, not {type(cursor).__name__}")
+            cursor = bytes(cursor)
             if self._check_cursor is not None:
-                self._check_cursor(bytes(cursor))
-            cursor = bytes(cursor) if self._cursor is None else self._cursor
+                self._check_cursor(cursor)
+        if (cursor := self._repeat.choose_cursor(cursor)) is not None:
             options.cursor, options.cursor_size = cursor, len(cursor)
         if loss is not None:
             options.loss = ctypes.pointer(ctypes.c_double(_convert.real("loss", loss)))

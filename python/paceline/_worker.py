@@ -260,7 +260,9 @@ class Worker:
             feed = LoaderFeed(batches, role, per_step, ahead, self._ended_passes)
         else:
             steps = Steps(partial(begin, "worker_next_redoable"))
-            return BatchLoop(steps, batches, self._accounts, micro_batches, fetch, timeout)
+            return BatchLoop(
+                steps, batches, self._accounts, lambda: self.stopped, micro_batches, fetch, timeout
+            )
         return PassLoop(feed, begin_in_pass, micro_batches, fetch, timeout)
 
     @contextlib.contextmanager
@@ -370,7 +372,10 @@ class Worker:
 
     @property
     def cursor(self) -> bytes | None:
-        """The cursor of this name's last saved step, also after a restart."""
+        """The cursor of this name's last saved step, also after a restart.
+
+        It waits for the steps with a cursor that are on their way, within their loop's timeout.
+        """
         return self._bookmark.read()
 
     @property

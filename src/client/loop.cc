@@ -162,11 +162,8 @@ std::optional<Step> Worker::next(const Pass& pass, const StepOptions& options) {
     std::optional<Step> step = Begin(state_, &pass, options);
     if (!step || !pass.drop_last || !IsLeftOver(*step, pass.batch, options.timeout)) return step;
     // After take(), each worker may be left with part of a batch. Together they make whole ones.
-    const bool is_for_another = state_->driver.With([](Session& session) {
-      PassShare& share = session.membership().pass();
-      share.Decline();
-      return share.HasMoreThanOffer();
-    });
+    const bool is_for_another = state_->driver.With(
+        [](Session& session) { return session.membership().pass().HasMoreThanOffer(); });
     if (is_for_another) step->take(0);
     step->push();
   }

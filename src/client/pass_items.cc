@@ -84,7 +84,9 @@ std::vector<Range> Step::items() const {
 }
 
 std::vector<Range> Step::take(uint64_t count) {
-  state_->With([](Membership&) {});
+  state_->With([&](Membership& membership) {
+    if (count == 0) membership.pass().Decline();
+  });
   const uint64_t skip = state_->taken.value_or(0);
   count = std::min(count, CountItems(state_->offer) - skip);
   state_->taken = skip + count;

@@ -204,6 +204,20 @@ void Worker::State::AwaitPushes(Deadline deadline) {
   AwaitCommit("for this worker's steps to be saved", deadline, [&] { return pending.empty(); });
 }
 
+void Worker::State::AwaitCursor() {
+  const auto is_settled = [&] {
+    return !cursor_fate || cursor_fate->state != StepFate::State::kPending;
+  };
+  Timeout timeout;
+  const bool must_wait = driver.With([&](Session& session) {
+    timeout = cursor_timeout;
+    return !(is_settled() || closing ||
+             session.membership().state() == Membership::State::kReplaced);
+  });
+  if (!must_wait) return;
+  AwaitCommit("for this worker's latest cursor to be saved", DeadlineAfter(timeout), is_settled);
+}
+
 Worker connect(const std::string& job, Timeout timeout, WorkerOptions options) {
   options.disposable_name = true;
   return connect(job, NewName(), timeout, options);
@@ -293,6 +307,7 @@ void Worker::prefetch(const std::vector<Query>& queries) {
 }
 
 std::optional<std::string> Worker::cursor() const {
+  state_->AwaitCursor();  // Or a loop that begins at it would repeat the steps on their way.
   std::optional<std::string> cursor = state_->driver.With([](const Session& session) {
     const pb::WorkerRecord& record = session.view().worker();
     return record.has_cursor() ? std::optional(record.cursor()) : std::nullopt;

@@ -46,6 +46,8 @@ struct Worker::State {
   void AwaitCommit(std::string_view what, Deadline deadline, const std::function<bool()>& done);
   // Until every push so far is saved or dropped.
   void AwaitPushes(Deadline deadline);
+  // Likewise for those with a cursor, unless the worker can begin no more steps.
+  void AwaitCursor();
   // Resolves the queries of a read or a prefetch, and says how far each may be rounded.
   std::vector<TableKeys> PlanRead(const std::vector<Query>& queries, const OpenStep& step);
 
@@ -80,7 +82,9 @@ struct Worker::State {
   uint64_t turn = 0;               // Counts the Step objects handed out. Only the last is valid.
   std::deque<std::shared_ptr<Pushed>> pending;
   std::vector<std::shared_ptr<Pushed>> dropped;
-  std::string finished_pass;  // The last whose end it has seen.
+  std::shared_ptr<const StepFate> cursor_fate;  // Of the last push with a cursor.
+  Timeout cursor_timeout;                       // That step's.
+  std::string finished_pass;                    // The last whose end it has seen.
   uint64_t finished_examples = 0;
   int pauses = 0;
   bool closing = false;

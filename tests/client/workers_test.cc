@@ -20,6 +20,15 @@ TEST_F(WorkersTest, ASecondConnectUnderALiveNameReplacesTheFirst) {
   }
 }
 
+TEST_F(WorkersTest, TheCursorWaitsForStepsOnTheirWay) {
+  Start(3);
+  Worker worker = Connect("w");
+  for (int i = 0; i < 20; ++i) {
+    worker.begin(kPatient).push({}, {.cursor = std::to_string(i)});
+    EXPECT_EQ(worker.cursor(), std::to_string(i));
+  }
+}
+
 TEST_F(WorkersTest, ADeadWorkersStepIsDroppedWholeAndItsNextStepRejoins) {
   Start(3);
   Worker worker = Connect("w");

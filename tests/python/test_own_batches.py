@@ -212,6 +212,29 @@ def test_a_repeated_step_has_its_first_cursor(up, micro_batches):
                 assert int(worker.cursor) == last + 1
 
 
+@pytest.mark.parametrize("is_sequence", [False, True])
+def test_a_shorter_repeat_saves_no_cursor_past_its_batches(worker, is_sequence):
+    reader = Reader(4)
+    loop = worker.steps(range(4) if is_sequence else reader)
+    next(loop), loop.extend(), loop.extend()
+    saved = []
+    for step, key in loop:
+        train(step, key, cursor=b"%d" % (key + 1) if is_sequence else reader.state_dict())
+        saved.append(worker.cursor)
+    assert saved == [*([b"1", b"2"] if is_sequence else [None, None]), b"3", b"4"]
+
+
+def test_a_repeat_has_its_first_cursor_though_the_script_gives_none(cluster, worker):
+    loop = worker.steps(reader := Reader(8))
+    step, _ = next(loop)
+    cluster.run("evict", "w")
+    train(step, loop.extend(), cursor=reader.state_dict())
+    assert worker.cursor is None
+    step, _ = next(loop)
+    train(step, loop.extend())
+    assert worker.cursor == b"2"
+
+
 def test_a_cursor_is_refused_while_prefetch_keeps_its_loader_ahead(worker):
     reader = Reader(4)
     with pytest.raises(paceline.InvalidArgument, match="state_dict"):  # noqa: PT012

@@ -1,0 +1,40 @@
+"""Another worker's stop comes after a loop has begun to draw a batch, and before that has a step.
+The loader's __iter__ goes on from its own position, so the next loop over it misses that batch.
+
+--control gives both loops the same iter(loader).
+"""
+
+# Open: nothing tells a loader that goes on from one that begins again.
+
+import paceline
+
+from verdict import CONTROL, conclude
+
+BATCHES = 10
+
+
+def main():
+    with (
+        paceline.local_cluster(1, replicas=1, mode="async") as job,
+        paceline.connect(job, "w") as worker,
+        paceline.connect(job, "other") as other,
+    ):
+        stream = iter(range(BATCHES))
+
+        class Loader:
+            def __iter__(self):
+                for batch in stream:
+                    if batch == 5:
+                        other.stop_job()
+                        worker.tables()  # The worker has heard of it.
+                    yield batch
+
+        batches = iter(Loader()) if CONTROL else Loader()
+        trained = [batch for _, batch in worker.steps(batches)]
+        worker.clear_stop()
+        trained += [batch for _, batch in worker.steps(batches)]
+        print("trained:", trained)
+        return set(trained) != set(range(BATCHES))
+
+
+conclude(main)
