@@ -9,11 +9,13 @@ from torch import nn
 
 from paceline._errors import InvalidArgument
 from paceline.torch.model.encoding import decode, encode, require_readable
+from paceline.torch.state.nested import Nested
 from paceline.torch.state.records import Entries
 from paceline.torch.state.stand_in import StandIn
 
 STATE, RATES, _TRAINED = "state/", "rates/", "requires_grad/"
 IS_OBJECT = "is_object/"  # Whether that value of the state is saved as its state_dict().
+_REPLACED = "replaced/"  # Where that value no longer has the containers that it began with.
 NAMED_CLIP = "named clip_norm"
 _OF_THE_OPTIMIZER = {RATES + it for it in ("rates", "clip_norm", NAMED_CLIP)}  # In every script.
 
@@ -43,6 +45,7 @@ class ScriptState:
         self._flags = {name: it.requires_grad for name, it in model.named_parameters()}
         self.agreed: Entries = {}  # What all workers had when they last met.
         self.from_job: set[str] = set()  # The rest of those are this script's first values.
+        self._nested = {key: found for key, it in state.items() if (found := Nested(it))}
         self.begin_comparing()
         self.agreed = self.changes()
         self._given = list(state.values())
@@ -83,7 +86,7 @@ class ScriptState:
         for key, data in news.items():
             if key.startswith(STATE):
                 name = key.removeprefix(STATE)
-                self._set(name, data, (own | news).get(IS_OBJECT + name) == b"1")
+                self._set(name, data, own | news)
         for name, weight in self._model.named_parameters():
             if (flag := news.get(_TRAINED + name)) is not None:
                 weight.requires_grad_(flag == b"1")
@@ -122,15 +125,20 @@ class ScriptState:
                 entries[STATE + key] = _encoded(value)
                 is_object = isinstance(value, StandIn) or hasattr(value, "load_state_dict")
                 entries[IS_OBJECT + key] = b"%d" % is_object
+            if key in self._nested:
+                entries[_REPLACED + key] = encode(self._nested[key].replaced_in(value))
         for name, weight in self._model.named_parameters():
             # Only what an epoch has changed, so the script's top decides the rest.
             if weight.requires_grad != self._flags.get(name) or _TRAINED + name in self.agreed:
                 entries[_TRAINED + name] = b"%d" % weight.requires_grad
         return entries
 
-    def _set(self, key: str, data: bytes, is_object: bool) -> None:
+    def _set(self, key: str, data: bytes, entries: Entries) -> None:
+        is_object = entries.get(IS_OBJECT + key) == b"1"
         own: Any = self.values.get(key)
         new = decode(data, own.device if isinstance(own, torch.Tensor) else "cpu")
+        if key in self._nested and _REPLACED + key in entries:
+            self._nested[key].put_into(new, decode(entries[_REPLACED + key]), _fill)
         if hasattr(own, "load_state_dict") and (is_object or isinstance(new, Mapping)):
             own.load_state_dict(new)
         elif is_object and isinstance(new, Mapping):
