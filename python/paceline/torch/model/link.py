@@ -12,6 +12,15 @@ from paceline.torch.tables.intercept import uncompiled
 from paceline.torch.tables.written import end_watch
 
 _ATTRIBUTE = "_paceline_link"
+_OF_A_FUNCTION = {
+    "__name__",
+    "__qualname__",
+    "__code__",
+    "__globals__",
+    "__closure__",
+    "__func__",
+    "__self__",
+}
 
 Wrapper = Callable[..., Any]  # It takes the module, its method and that one's arguments.
 
@@ -39,6 +48,17 @@ class _Around:
     ) -> None:
         """`own` is what the module had in the place of its class's method."""
         self._module, self._method, self._wrapper, self._own = module, method, wrapper, own
+
+    @property
+    def __wrapped__(self) -> Any:
+        module = self._module
+        return self._own or getattr(type(module), self._method).__get__(module)
+
+    def __getattr__(self, name: str) -> Any:
+        """torch.export and others inspect a module's forward."""
+        if name not in _OF_A_FUNCTION:
+            raise AttributeError(name)
+        return getattr(self.__wrapped__, name)
 
     def remove(self) -> None:
         self._wrapper = None  # module.compile() may have kept this.

@@ -1,5 +1,6 @@
 """Knows which threads are calling a model, or parts of it."""
 
+import inspect
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -31,6 +32,27 @@ class _Call:
         return self.of is not module and any(it is module for it in self.of.modules())
 
 
+def _methods_with_weights(module: nn.Module) -> list[str]:
+    """Those of the script's own that name one of its weights, buffers or parts."""
+    own = {*module._parameters, *module._buffers, *module._modules}
+    members = {name: it for kind in type(module).__mro__[::-1] for name, it in vars(kind).items()}
+    return [
+        name
+        for name, it in members.items()
+        if inspect.isfunction(it)
+        if name == "forward" or not (hasattr(nn.Module, name) or name.startswith("__"))
+        if not str(it.__module__).startswith(("torch.", "paceline."))
+        if own & _names_in(inspect.unwrap(it))
+    ]
+
+
+def _names_in(function: Any) -> set[str]:
+    code = getattr(function, "__code__", function)
+    if not inspect.iscode(code):
+        return set()
+    return set(code.co_names).union(*map(_names_in, code.co_consts))
+
+
 class Calls:
     """`begin` runs under a lock before a thread's outermost call of a module or block.
 
@@ -43,6 +65,7 @@ class Calls:
         self._begin, self._end = begin, end
         self._by_thread: dict[int | None, _Call] = {}
         self._changed = threading.Condition()
+        self._beginner: int | None = None  # The thread in `begin`, which may run a module's code.
 
     def watch(self, model: nn.Module, link: Link) -> None:
         """Hooks would not do, since PyTorch runs none after Ctrl-C."""
@@ -51,6 +74,8 @@ class Calls:
             link.wrap(module, "_call_impl", wrapper)
             if module._compiled_call_impl is not None:  # It has the method that is not wrapped.
                 link.wrap(module, "_compiled_call_impl", wrapper)
+            for name in _methods_with_weights(module):
+                link.wrap(module, name, self._call_part if name == "forward" else self._call_method)
         link.keep(model.register_forward_pre_hook(Hook(self._require_call), prepend=True))
 
     @contextmanager
@@ -104,6 +129,15 @@ class Calls:
             return method(*args, **kwargs)
         return self._call(module, method, *args, **kwargs)
 
+    def _call_method(self, module: nn.Module, method: Any, /, *args: Any, **kwargs: Any) -> Any:
+        """It begins at the newest version, but holds none, since it may serve for ever."""
+        if not torch.compiler.is_compiling() and self._is_idle():
+            self._call(module, lambda: None)
+        return method(*args, **kwargs)
+
+    def _is_idle(self) -> bool:
+        return not self._by_thread and self._beginner != threading.get_ident()
+
     def _require_call(self, *_: object) -> None:
         if self.outermost() is None:
             raise Error(
@@ -134,7 +168,11 @@ class Calls:
     def _try_to_begin(self, of: object) -> bool:
         if is_alone := not self._by_thread:
             self._end()  # The last call may not have announced its end.
-        return self._begin(of, is_alone)
+        try:
+            self._beginner = threading.get_ident()
+            return self._begin(of, is_alone)
+        finally:
+            self._beginner = None
 
     @uncompiled
     def _announce_end(self) -> None:

@@ -1,0 +1,59 @@
+"""A server calls model.forward(x) or a method such as model.predict(x) on a followed model. Its
+layers are loaded as they are called, but a parameter that the method uses before those is still
+that of the request before, however old. So one answer mixes two versions, with no error and a small
+`staleness`. A method that calls no layer stays at the first version for good. --attach does the
+same with attach.
+
+The control calls model(x).
+Promise: docs/serving.md: "Every call of the model sees one whole version", and a part that is used
+by itself "gets the newest" or is refused. A trainer's model is right here.
+Cause: Calls.watch() wraps only _call_impl, and nothing guards a served model's dense parameters.
+Kind: wrong answer
+"""
+# Variants: --attach --method
+
+import sys
+import time
+
+import torch
+from torch import nn
+
+import paceline
+import paceline.torch as pt
+
+import verdict
+
+
+class Model(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.scale, self.top = nn.Parameter(torch.ones(1)), nn.Linear(1, 1, bias=False)
+        nn.init.ones_(self.top.weight)
+
+    def forward(self, x):
+        return self.top(x * self.scale)
+
+    def predict(self, x):
+        return x * self.scale * self.top.weight
+
+
+def main(job, scratch, control):
+    model, served, x = Model(), Model(), torch.ones(1)
+    with paceline.connect(job) as worker:
+        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker)
+        attaches = "--attach" in sys.argv
+        reader = (pt.attach if attaches else pt.follow)(served, job)
+        before = served(x).item()
+        for _ in optimizer.steps([0]):
+            (-model(x).sum()).backward()
+            optimizer.step()
+        after, saved_at = model(x).item(), time.monotonic()
+    if not attaches:
+        verdict.wait_until(lambda: reader.staleness < time.monotonic() - saved_at - 0.1, "fresh")
+    method = served.predict if "--method" in sys.argv else served.forward
+    got = (served(x) if control else method(x)).item()
+    print(f"the old version gives {before}, the new one {after}, and the server {got}")
+    return got != after
+
+
+verdict.conclude(verdict.on_patient_cluster, main)
