@@ -1,6 +1,6 @@
 """Runs a script under an earlier release and then under this one, in a folder with a job.
 
-What it leaves is recorded in tests/formats/rates-RELEASE.tar.xz, by record_rates.py there. The
+What it leaves is recorded in tests/formats/NAME-RELEASE.tar.xz, by record_NAME.py there. The
 control has this release on both sides of the upgrade.
 """
 
@@ -65,7 +65,7 @@ def is_wrong(job, rates):
     return abs(weight + sum(rates)) > 1e-3
 
 
-def conclude(before, after, release="0.7.0"):
+def conclude(before, after, release="0.7.0", archive="rates"):
     """Each is given the job. `after` returns true if the promise is broken."""
 
     def main():
@@ -79,7 +79,7 @@ def conclude(before, after, release="0.7.0"):
             if verdict.CONTROL:
                 before(job)
             else:
-                with tarfile.open(FORMATS / f"rates-{release}.tar.xz") as tar:
+                with tarfile.open(FORMATS / f"{archive}-{release}.tar.xz") as tar:
                     tar.extractall(filter="data")
                 os.chdir(STORY)
                 paceline.restore(Path("saved").absolute(), job)

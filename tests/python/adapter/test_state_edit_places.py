@@ -250,6 +250,78 @@ def test_an_edit_after_a_stopped_loop_is_refused_until_the_stop_is_cleared(job, 
     assert in_job(job, "mark") == [0] * 4
 
 
+def run_epochs(made, name, count, last=None):
+    for epoch in made[1].epochs(name, count):
+        train(*made, items(f"{name} {epoch}"))
+        if epoch == last:
+            break
+
+
+@pytest.mark.parametrize("has_decay", [False, True])
+def test_each_day_has_its_edits_after_finished_epochs_once(job, has_decay):
+    for day in range(2):
+        for crash_at in 2, None, None:
+            with launch(job, name="w") as made:
+                run_epochs(made, "pretrain", 1)
+                reset(*made)
+                if has_decay:
+                    with made[1].editing(f"decay {day}"):
+                        made[0].steps.data.mul_(0.5)
+                train(*made, items(f"day {day}"), crash_at)
+        assert in_job(job, "steps") == [56 if has_decay else 106]
+
+
+def test_two_ranks_make_a_days_edit_after_finished_epochs_once(job):
+    for day in range(2):
+
+        def script(model, optimizer, rank, day=day):
+            run_epochs((model, optimizer), "pretrain", 1)
+            reset(model, optimizer)
+            train(model, optimizer, items(f"day {day}"))
+
+        on_ranks(job, script)
+        assert in_job(job, "steps") == [106]
+
+
+@pytest.mark.parametrize("last", [None, 0])
+def test_a_higher_count_is_another_place_unless_the_epochs_are_over(job, last):
+    for count in 1, 2:
+        with launch(job) as made:
+            run_epochs(made, "run", count, last)
+            reset(*made)
+            train(*made, items("tune"))
+    assert in_job(job, "steps") == [100 if last is None else 106]
+
+
+def test_a_repeatable_edit_after_a_preemption_does_not_end_the_epochs(job):
+    for is_preempted in True, False:
+        with launch(job) as (model, optimizer):
+            for epoch in optimizer.epochs("run", 2):
+                train(model, optimizer, items(f"run {epoch}"))
+                if is_preempted:
+                    optimizer.stop_job()
+            assert not reset(model, optimizer)
+            for _ in optimizer.steps([[0]]):
+                optimizer.skip()
+    assert (in_job(job, "steps"), in_job(job)) == ([100], [2] * ROWS)
+
+
+def test_a_restart_needs_no_retry_that_came_before_an_edit(job):
+    for is_first in True, False:
+        with launch(job, name="w") as (model, optimizer):
+            for _ in optimizer.epochs("run", 1, state := {"edits": 0}):
+                if is_first:
+                    with suppress(Crash):
+                        train(model, optimizer, [[0]] * 4, crash_at=2)
+                train(model, optimizer, [[0]] * 4)
+                for name in "first", "second":
+                    with optimizer.editing(name):
+                        model.steps.data.mul_(0.5)
+                    state["edits"] += 1
+                    train(model, optimizer, items(name), 2 if is_first else None)
+    assert (in_job(job, "steps"), state) == ([10.5], {"edits": 2})
+
+
 def test_a_claim_on_an_upload_lapses_though_its_holder_stays(job, monkeypatch):
     monkeypatch.setattr(records, "_LEASE_SECONDS", 0)
     with paceline.connect(job) as first, paceline.connect(job) as second:

@@ -19,6 +19,7 @@ from paceline.torch.state import collectives, upgrade
 from paceline.torch.state.editor import Editor
 from paceline.torch.state.epoch_loop import EpochLoop, Turns, nested, patiently
 from paceline.torch.state.epochs import Epochs
+from paceline.torch.state.epochs_end import EpochsEnd
 from paceline.torch.state.meeting import Meeting
 from paceline.torch.state.place import Place, Stage
 from paceline.torch.state.progress import Data, Progress
@@ -38,6 +39,14 @@ class _Earlier(NamedTuple):
     mirror: "weakref.ref[Mirror]"  # It lasts as long as its model is connected.
     job: str
     loaded: str
+
+
+class _Ending(NamedTuple):
+    """Of epochs() that were left early."""
+
+    place: EpochsEnd
+    write: Callable[[], object]
+    is_cut_short: bool  # By a stop or amid a loop, as at a preemption.
 
 
 _latest: "weakref.WeakKeyDictionary[nn.Module, _Earlier]" = weakref.WeakKeyDictionary()
@@ -61,7 +70,7 @@ class Course:
         self._rollbacks = Rollbacks(self._records)
         self._epochs: Epochs | None = None
         self._is_start_fixed = False  # The job is known to have a step.
-        self._endings: dict[str, Callable[[], object]] = {}  # Of epochs() that were left early.
+        self._endings: dict[str, _Ending] = {}
         self._first_states: dict[str, Entries] = {}
 
     def start(
@@ -215,12 +224,14 @@ class Course:
         if self._epochs is not None and self._progress.is_resumable:
             self._epochs.require_as_at_loop()
 
-    def before_change(self) -> None:
+    def before_change(self, is_repeatable: bool = False) -> None:
         """Of the weights. A restart can then no longer judge an epoch that the script has left."""
         self._worker._raise_refusal()
-        for name, end in list(self._endings.items()):
-            end()
-            del self._endings[name]
+        for name, ending in list(self._endings.items()):
+            if not (is_repeatable and ending.is_cut_short):
+                ending.place.fix()
+                ending.write()
+                del self._endings[name]
 
     def note_gradient(self) -> None:
         if self._epochs is not None:
@@ -324,7 +335,8 @@ class Course:
         if self._mirror.is_editing:
             raise InvalidArgument("editing() cannot be nested: make both changes in one block")
         if name is None:
-            return self._editor.repeatable()
+            before_change = partial(self.before_change, is_repeatable=True)
+            return self._editor.repeatable(self._epochs, before_change)
         _convert.text("an edit's name", name)
         return self._editor.named(name, self._epochs, self.before_change)
 
@@ -369,6 +381,9 @@ class Course:
             self._meeting.await_others(Stage.READY)
         self._skipped.begin_loop()
         epochs.begin(count)
+        end = EpochsEnd(self._records, epochs.name, int(count))
+        if epochs.is_ended:
+            end.fix()
         epochs.attendance.enter(self._workers, epochs.epoch)
         is_over = epochs.epoch >= count or epochs.is_ended
         self._editor.sequels.begin(f"epochs {epochs.name}", lambda: is_over)
@@ -377,6 +392,8 @@ class Course:
             self._worker._refusal.drop()
         if not is_over:
             self._progress.gap().close(self._records)
+            end.reopen()
+        self._epochs_end = end
         self._progress.is_replay = epochs.is_of_earlier_release
         self._epochs = self._meeting.epochs = epochs
         # An edit saves the state, so it waits for whoever may be validating for all.
@@ -431,8 +448,9 @@ class Course:
         with suppress(Error):  # The worker may have closed, or be another process's.
             has_looped = self._meeting.place.loops > 0 or self._meeting.place.epoch > epochs.epoch
             stage = Stage.BUSY if self._progress.is_open else Stage.READY
-            self._progress.count_from(Place(f"end of epochs {epochs.name}"), stage)
+            end, is_cut_short = self._epochs_end, self._progress.is_open or self._worker.stopped
+            self._progress.count_from(Place(f"end of epochs {epochs.name}"), stage, end.gap)
             if has_looped:
-                self._endings[epochs.name] = epochs.ending()
+                self._endings[epochs.name] = _Ending(end, epochs.ending(), is_cut_short)
             elif not self._worker.stopped:
                 self._worker._refusal.keep(epochs.objection_to_stop(), self._worker._is_in_block)

@@ -20,8 +20,7 @@ class EditPlace:
         self, records: Records, sequels: Sequels, gap: Gap, named: str | None, index: int
     ) -> None:
         self._records, self._sequels, self._gap, self._index = records, sequels, gap, index
-        after = gap.name if named is None else f"{gap.name} and edit {named}"
-        self.record = f"repeatable edits after {after}"
+        self.record = gap.repeatable_record(named)
 
     def is_made(self) -> bool:
         return bool(self._found()["count"] > self._index)

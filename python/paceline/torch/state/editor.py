@@ -16,7 +16,7 @@ from paceline.torch.state.progress import Data, Progress
 from paceline.torch.state.records import LAST_EDIT, Records
 from paceline.torch.state.repeatable import RepeatableEdit
 from paceline.torch.state.rollbacks import Rollbacks
-from paceline.torch.state.sequels import Sequels
+from paceline.torch.state.sequels import Result, Sequels
 from paceline.torch.state.start import Start
 
 _REPEATABLE = "editing(repeatable=True)"
@@ -56,7 +56,7 @@ class Editor:
 
     def end_loop(self) -> None:
         if (loop := self._unended) is not None and self._progress.epoch is None:
-            self.sequels.end(is_for_good=not loop.is_over_files)
+            self.sequels.end()
             if loop.is_over_files:
                 self.sequels.reruns.note_end_of_files(loop)
         if not self._records.worker.stopped:
@@ -67,11 +67,13 @@ class Editor:
         self, name: str, epochs: Epochs | None, before_change: Callable[[], None]
     ) -> Iterator[bool]:
         """Yields whether the weights have the edit already."""
-        edit = NamedEdit(self._records, self._mirror, name, self._progress.gap())
         self._mirror.require_unchanged()
         self._progress.leave_loop()
         self._rollbacks.follow()
         self._progress.require_passes_saved()
+        if epochs is not None and (found := self._records.get(f"edit {name}")):
+            epochs.skip_loops(self._progress.skip_retries(found))
+        edit = NamedEdit(self._records, self._mirror, name, self._progress.gap())
         self._refuse_second_use(name, edit)
         with self._records.within(None), ExitStack() as stack:
             is_made = edit.is_made()
@@ -80,6 +82,7 @@ class Editor:
                 self.sequels.reruns.require_in_time(edit.record, _used_before(name))
             else:
                 self._meet_for(edit, epochs)
+                self.sequels.make_up()
             # No sooner: a rank that is parked before it waits for the others is not called back.
             stack.enter_context(self._records.worker.paused())
             self._start.require_own()
@@ -96,7 +99,10 @@ class Editor:
                 yield is_in_weights
                 self._mirror.require_same_tensors()
                 before_change()
-                edit.commit(lambda: [] if epochs is None else epochs.edit_atoms(name))
+                retries = self._progress.retries()
+                edit.commit(lambda: [] if epochs is None else epochs.edit_atoms(name), retries)
+            if is_in_weights:
+                edit.note_place()
             self._made.add(name)
             self._named, self._repeated = name, 0
             if not self._progress.gap().is_unique:
@@ -109,12 +115,16 @@ class Editor:
             self._pass_edit()
 
     @contextmanager
-    def repeatable(self) -> Iterator[bool]:
+    def repeatable(
+        self, epochs: Epochs | None, before_change: Callable[[], None]
+    ) -> Iterator[bool]:
         """Yields whether the job has gone on from the edit, which is then discarded."""
         mirror, records, is_in_batch = self._mirror, self._records, self._mirror.has_open_step
         timeout = mirror.timeout if is_in_batch else None
         with records.within(timeout), mirror.within(timeout):
-            yield from self._in_batch() if is_in_batch else self._between_loops()
+            yield from (
+                self._in_batch() if is_in_batch else self._between_loops(epochs, before_change)
+            )
 
     def _in_batch(self) -> Iterator[bool]:
         mirror = self._mirror
@@ -128,14 +138,19 @@ class Editor:
                 RepeatableEdit(self._records, mirror, is_alone=lambda: False).write()
             self._hear_of_edits()
 
-    def _between_loops(self) -> Iterator[bool]:
+    def _between_loops(
+        self, epochs: Epochs | None, before_change: Callable[[], None]
+    ) -> Iterator[bool]:
         mirror, records, gap = self._mirror, self._records, self._progress.gap()
         self._rollbacks.follow()
         mirror.require_unchanged()
         place = EditPlace(records, self.sequels, gap, self._named, self._repeated)
         # A loop that was left or stopped may yet go on, and then this was not its end.
         has_place = not (self._progress.is_open or self._is_cut_short())
+        discarded = None
         with mirror.aside():
+            if has_place and epochs is not None:
+                epochs.enter_repeatable_edit(self._meeting.place, pin_of(mirror))
             is_done = has_place and place.pin(mirror)
             if not has_place:
                 mirror.show_newest()
@@ -143,21 +158,40 @@ class Editor:
                 yield is_done
                 mirror.require_same_tensors()
                 if not is_done:
-                    edit = RepeatableEdit(records, mirror, lambda: not place.is_made())
-                    if not edit.write():
-                        raise records.rolled_back("the weights that this edit began from")
-                    place.note(pin_of(mirror), edit.has_written, has_place)
-                    if has_place or edit.has_written:
-                        writes = place.writes()
-                        self._rollbacks.note_finished(_REPEATABLE, lambda: place.writes() >= writes)
+                    before_change()
+                    self._result(place, has_place).write()
+                elif gap.is_unique and epochs is None:
+                    discarded = self._for_later(self._result(place, has_place))
             self._hear_of_edits()
         if has_place:
             self._repeated += 1
             if self._progress.epoch is None:
                 objection = _passed_over(gap) if is_done else None
-                self.sequels.note_edit(place.record, objection, is_daily=not gap.is_unique)
+                self.sequels.note_edit(place.record, objection, not gap.is_unique, discarded)
         if not self._progress.is_open:
             self._pass_edit()
+
+    def _result(self, place: EditPlace, has_place: bool) -> Result:
+        records, pin = self._records, pin_of(self._mirror)
+        edit = RepeatableEdit(records, self._mirror, lambda: not place.is_made())
+
+        def write() -> None:
+            if not edit.write():
+                raise records.rolled_back("the weights that this edit began from")
+            place.note(pin, edit.has_written, has_place)
+            if has_place or edit.has_written:
+                writes = place.writes()
+                self._rollbacks.note_finished(_REPEATABLE, lambda: place.writes() >= writes)
+
+        return Result(edit.tables, write)
+
+    def _for_later(self, result: Result) -> Result:
+        def write() -> None:
+            result.write()
+            self._mirror.show_newest()
+            self._hear_of_edits()
+
+        return result._replace(write=write)
 
     @contextmanager
     def _block(self) -> Iterator[None]:

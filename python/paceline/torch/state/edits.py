@@ -20,22 +20,36 @@ class Gap(NamedTuple):
 
     name: str
     is_unique: bool  # Otherwise the next day's script has a gap of that name too.
+    former: str | None = None  # Of one that ends epochs(), the name that release 0.8.0 gave it.
+    follows: str | None = None  # Such a one, from which the script has come here.
 
     @property
     def record(self) -> str:
         return f"after {self.name}"
 
     @property
+    def former_record(self) -> str:
+        return f"after {self.former}"
+
+    @property
     def unique_name(self) -> str | None:
-        return self.name if self.is_unique else None
+        return self.name if self.is_unique else self.follows
+
+    def repeatable_record(self, named: str | None) -> str:
+        """Of the repeatable edits that come first in it, or after that named one."""
+        after = self.name if named is None else f"{self.name} and edit {named}"
+        return f"repeatable edits after {after}"
 
     def close(self, records: Records) -> None:
-        if not self.has_unrecorded_edits(records):
-            session = None if self.is_unique else records.worker._session
+        if self.former or not self.has_unrecorded_edits(records):
+            # A daily script may come through finished epochs to an edit that is named for the day.
+            session = None if self.is_unique and not self.former else records.worker._session
             records.put(self.record, {"session": session, "has_edit_records": True})
 
     def has_unrecorded_edits(self, records: Records) -> bool:
         """Release 0.8.0 has gone on from it, and kept no record of its repeatable edits."""
+        if self.former:
+            return records.get(self.former_record) is not None
         found = records.get(self.record) if self.is_unique else None
         return found is not None and "has_edit_records" not in found
 
@@ -66,6 +80,12 @@ class NamedEdit:
         gaps = {(self.found() or {}).get("gap"), self._gap.unique_name}
         return len(gaps - {None}) > 1
 
+    def note_place(self) -> None:
+        """Release 0.8.0 kept none for an edit after epochs()."""
+        gap = self._gap
+        if (gap.former or gap.follows) and (found := self.found()) and found["gap"] is None:
+            self._records.put(self.record, found | {"gap": gap.unique_name})
+
     def require_in_time(self) -> None:
         self.require(not self._gap.is_closed(self._records), "have begun the next loop")
 
@@ -92,13 +112,14 @@ class NamedEdit:
         self._began_from = self._now(records.get(LAST_EDIT, pin_of(mirror)))
         return records.get(self.record, pin_of(mirror)) is not None
 
-    def commit(self, state: Callable[[], list[Atom]]) -> None:
+    def commit(self, state: Callable[[], list[Atom]], retries: dict[str, int]) -> None:
         """Does nothing if the job has the name. `state` gives the records that go with it."""
         records, pin = self._records, pin_of(self._mirror)
         if self.is_made():
             return
         changes = self._mirror.changes()
-        record = records.atoms(self.record, {"gap": self._gap.unique_name, **self._began_from})
+        value = {"gap": self._gap.unique_name, **retries, **self._began_from}
+        record = records.atoms(self.record, value)
 
         def plan() -> list[Atom]:
             self.require_in_time()

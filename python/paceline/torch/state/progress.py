@@ -1,7 +1,7 @@
 """How far a script has come through its loops."""
 
 from contextlib import suppress
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from paceline._errors import InvalidArgument
 from paceline._step import Ticket
@@ -25,6 +25,10 @@ def _stage_in(data: Data) -> Stage:
     return Stage.BUSY if data.name is None else Stage.RAN_OUT
 
 
+def _gap_name(place: Place) -> str:
+    return f"{place.origin}, epoch {place.epoch}, loop {place.loops}"
+
+
 class Progress:
     """It tells the other workers, and notes what a rollback must not undo."""
 
@@ -43,6 +47,9 @@ class Progress:
         self.edit_under_way = Claim(records, "of an edit under way")
         self._data: Data | None = None  # Of the latest loop.
         self._finished_pass: str | None = None  # If that loop has come to its end for good.
+        self._left = 0  # Loops over own batches since the origin that have not run out.
+        self._has_trained = False  # Since the origin.
+        self._origin: Gap | None = None  # If that is the end of epochs().
         # An epoch's later loops over own batches that have had no gradient so far. A rank may be
         # alone in such a loop, so it keeps its place.
         self._scoring = 0
@@ -63,10 +70,28 @@ class Progress:
         place = self._meeting.place
         if self._finished_pass is not None and self.epoch is None:
             return Gap(f"pass {self._finished_pass}", is_unique=True)
-        name = f"{place.origin}, epoch {place.epoch}, loop {place.loops}"
-        return Gap(name, is_unique=self.epoch is not None)
+        if self._origin is not None and not place.loops:
+            return self._origin
+        follows = None if self._origin is None else self._origin.name
+        return Gap(_gap_name(place), is_unique=self.epoch is not None, follows=follows)
 
-    def count_from(self, place: Place, stage: Stage) -> None:
+    def retries(self) -> dict[str, int]:
+        """For an edit's record. After a caught error, a script may have begun one loop twice."""
+        return {"loops": self._meeting.place.loops, "left": self._left} if self._left else {}
+
+    def skip_retries(self, edit: dict[str, Any]) -> int:
+        """A restart that has trained nothing has had no such errors. Gives the loops it lacks."""
+        meeting, place = self._meeting, self._meeting.place._replace(loops=edit.get("loops", 0))
+        lacking = place.loops - meeting.place.loops
+        is_there = 0 < lacking <= edit.get("left", 0) and _gap_name(place) == edit["gap"]
+        if self._has_trained or not is_there:
+            return 0
+        meeting.go_to(place, meeting.resting)
+        self._left = edit["left"]
+        return lacking
+
+    def count_from(self, place: Place, stage: Stage, gap: Gap | None = None) -> None:
+        self._origin, self._left, self._has_trained = gap, 0, False
         self._meeting.go_to(place, stage)
         self._mirror.late_steps.expect(False)
         self.has_own_batches, self._data, self._finished_pass = False, None, None
@@ -110,7 +135,7 @@ class Progress:
             self._count_loops(self._scoring, Data(None))
         if self._meeting.epochs is not None and self._data == Data(None):
             self._meeting.epochs.attendance.note_own_gradient()
-        self.has_gradient = True
+        self.has_gradient = self._has_trained = True
 
     def _require_same_loop(self, epochs: Epochs) -> None:
         """Ranks that give one loop two numbers would train it in turn."""
@@ -130,7 +155,7 @@ class Progress:
         meeting, place = self._meeting, self._meeting.place
         # Nobody waits for the others at the end of own batches, so one may still be in those.
         if data.name is not None and not (self.epoch or self.has_own_batches):
-            place = Place(f"pass {data.name}")
+            place, self._origin = Place(f"pass {data.name}"), None
         meeting.go_to(place._replace(loops=place.loops + count, edits=0), _stage_in(data))
         self.has_own_batches |= data.name is None
         self._scoring = 0
@@ -264,6 +289,7 @@ class Progress:
             self._leave_pass()
             self._mirror.before_next_version = None
             self._rollbacks.note_steps()
+            self._left += self._data == Data(None)
             self.is_open = self.is_replay = False
 
     def _allow_finished(self, name: str, epoch: tuple[str, int]) -> None:

@@ -15,9 +15,17 @@ _UNFINISHED = "unfinished loop"
 _MOST_LOOPS = 4096  # Each rank may have a pass of its own.
 
 
+class Result(NamedTuple):
+    """Of a repeatable edit's block."""
+
+    tables: set[str]
+    write: Callable[[], None]
+
+
 class _Edit(NamedTuple):
     record: str
     objection: str | None  # To another loop than before, if the script has passed over the edit.
+    result: Result | None  # It is written after all, in place of that objection.
 
 
 class Sequels:
@@ -34,18 +42,41 @@ class Sequels:
         self._handled = sys.exc_info()[1]  # The whole launch may run in an `except` clause.
         _unsaved.watch(self)
 
-    def note_edit(self, record: str, objection: str | None, is_daily: bool = False) -> None:
-        self._edits[record] = _Edit(record, objection)
+    def note_edit(
+        self,
+        record: str,
+        objection: str | None,
+        is_daily: bool = False,
+        result: Result | None = None,
+    ) -> None:
+        earlier = (it.result.tables for it in self._edits.values() if it.result)
+        if result and any(it & result.tables for it in earlier):
+            result = None  # Its block has seen weights that lack the earlier one.
+            self._edits = {key: it._replace(result=None) for key, it in self._edits.items()}
+        self._edits[record] = _Edit(record, objection, result)
         if is_daily:
             self._daily.add(record)
+
+    def make_up(self) -> None:
+        """The script does what has never followed its discarded edits, so it is no restart."""
+        for record, _, result in list(self._edits.values()):
+            if result:
+                result.write()
+                self._edits[record] = _Edit(record, None, None)
 
     def is_unfinished_after(self, record: str, version: Reader) -> bool:
         return record in (self._records.get(_UNFINISHED, version) or {}).get("after", ())
 
     def begin(self, loop: str | None, is_finished: Callable[[], bool]) -> None:
+        unexpected = []
         for edit in self._edits.values():
             if not self._add(edit, loop):
-                raise self._refusal(edit)
+                if edit.result is None or loop is None or is_finished():
+                    raise self._refusal(edit)
+                unexpected.append(edit)
+        for edit in unexpected:
+            self.make_up()
+            self._add(self._edits[edit.record], loop)
         self._edits = {}
         self._leave()
         self._is_in_loop, self.is_cut_short = True, False
@@ -57,9 +88,9 @@ class Sequels:
             self._records.put(_UNFINISHED, {"loop": loop, "after": sorted(self._daily)})
             self._loop = loop
 
-    def end(self, is_for_good: bool = True) -> None:
+    def end(self) -> None:
         """The loop has run out. Only close() tells that the script has too, if it calls that."""
-        if is_for_good and self._loop and self.worker._is_in_block and not self.worker.stopped:
+        if self._loop and self.worker._is_in_block and not self.worker.stopped:
             self._finished.add(self._loop)
             self._loop = None
             _unsaved.keep(self)
