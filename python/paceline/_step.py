@@ -2,6 +2,7 @@
 
 import ctypes
 from collections.abc import Callable, Mapping
+from itertools import compress
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
@@ -174,6 +175,10 @@ class Step:
             lr_scale=1 if isinstance(lr_scale, Mapping) else _convert.lr_scale(lr_scale),
             clip_norm=_convert.clip_norm(clip_norm),
         )
+        if examples is not None and not options.examples and isinstance(updates, Mapping):
+            # The sums of an empty batch would weigh as one example.
+            updates = dict(compress(updates.items(), request.have_effect()))
+            request = Request.of_updates(self._catalog, updates)
         if cursor is not None:
             if not isinstance(cursor, bytes | bytearray | memoryview):
                 raise InvalidArgument(f"a cursor must be bytes, not {type(cursor).__name__}")
