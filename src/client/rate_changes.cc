@@ -11,10 +11,12 @@ std::string Worker::rate_changes() const {
   state_->driver.With([&](const Session& session) {
     for (const auto& [id, spec] : session.catalog()) {
       const pb::TableRecord& table = *session.RecordOf(id);
-      std::vector<std::pair<Clock, double>> changes;
+      std::vector<std::tuple<Clock, double, Clock>> changes;
       for (const pb::TableRecord::Rate& rate : table.rates()) {
         const bool is_declared = rate.from_clock() == 0 && rate.lr() == spec.optimizer().lr();
-        if (!is_declared) changes.emplace_back(rate.from_clock(), rate.lr());
+        if (!is_declared)
+          changes.emplace_back(rate.from_clock() - rate.postponed_by(), rate.lr(),
+                               rate.from_clock());
       }
       if (changes.empty()) continue;
       const std::vector<double> former(table.former_rates().begin(), table.former_rates().end());

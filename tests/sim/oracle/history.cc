@@ -63,7 +63,8 @@ void History::Commit(const pb::Manifest& manifest) {
   }
   for (const pb::Command& command : manifest.commands()) RunCommand(command, state);
   if (std::ranges::any_of(manifest.commands(), &pb::Command::has_checkpoint)) {
-    checkpoints_[latest()] = {mode_, rates_};
+    checkpoints_[latest()] = {mode_, rates_,
+                              std::max(ledger_.state().minimum(), highest_saved_ + 1)};
   }
   for (const pb::Event& note : manifest.notes()) {
     if (note.kind() == "handover") world_.Count("primary handed over");
@@ -272,7 +273,11 @@ void History::RollBack(Version to, Clock boundary, State& state) {
   rollbacks_[latest()] = to;
   state.model = at(to).model;
   SetMode(checkpoints_.at(to).mode, boundary);
-  rates_ = checkpoints_.at(to).rates;
+  const Clock next = checkpoints_.at(to).next_clock;
+  rates_.clear();
+  for (const auto& [from, rate] : checkpoints_.at(to).rates) {
+    rates_[from > next ? from - next + ledger_.state().minimum() : from] = rate;
+  }
 }
 
 bool History::Overtaken(const pb::Command::Restore& restore) const {

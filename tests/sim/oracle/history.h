@@ -84,6 +84,7 @@ class History {
   struct Checkpoint {
     BoundRange mode = kLockstep;
     std::map<Clock, double> rates;
+    Clock next_clock = 0;
   };
 
   // Whether a step that was saved then is in that version, and not yet to come or undone.

@@ -38,14 +38,17 @@ NO_CHANGE = Change(-1, 0.0)
 
 
 class _History(NamedTuple):
-    changes: list[Change]  # The one in force, and those that are pending.
+    # The one in force and those that are pending, with their clocks, which a rollback postpones.
+    changes: dict[Change, int]
     rates: set[float]  # Theirs, and those of earlier changes.
 
 
 @lru_cache(maxsize=1)
 def _parsed(text: bytes) -> dict[str, _History]:
     return {
-        table: _History([Change(*it) for it in changes], {*former, *(lr for _, lr in changes)})
+        table: _History(
+            {Change(*it): clock for *it, clock in changes}, {*former, *(lr for _, lr, _ in changes)}
+        )
         for table, changes, former in json.loads(text)
     }
 
@@ -60,8 +63,8 @@ class OperatorRates:
 
     def at(self, table: str, clock: int | None = None) -> Change:
         """With no clock, the latest."""
-        changes = self._tables[table].changes if table in self._tables else []
-        due = (it for it in reversed(changes) if clock is None or it.boundary <= clock)
+        changes = self._tables[table].changes if table in self._tables else {}
+        due = (it for it in reversed(changes) if clock is None or changes[it] <= clock)
         return next(due, NO_CHANGE)
 
     def has_set(self, table: str, rate: float) -> bool:
@@ -69,7 +72,7 @@ class OperatorRates:
 
     def earlier(self, table: str) -> set[float]:
         """The rates of changes whose boundaries the job has forgotten."""
-        changes, rates = self._tables.get(table, _History([], set()))
+        changes, rates = self._tables.get(table, _History({}, set()))
         return rates - {it.lr for it in changes}
 
     def name(self, records: Records, rate: float, latest: dict[str, Change]) -> dict[str, Change]:

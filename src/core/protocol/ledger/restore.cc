@@ -102,6 +102,19 @@ void NoteEndedWorkers(const std::vector<std::string>& ended, pb::LedgerState& st
   }
 }
 
+// The job may go on at a higher clock than the checkpoint's next.
+void PostponePendingRates(const pb::LedgerState& saved, pb::LedgerState& state) {
+  if (state.rules() < kRulesWithPendingRates) return;
+  const Clock next = std::max(saved.minimum(), saved.highest_clock() + 1);
+  for (pb::TableRecord& table : *state.mutable_tables()) {
+    for (pb::TableRecord::Rate& rate : *table.mutable_rates()) {
+      if (rate.from_clock() <= next) continue;
+      rate.set_from_clock(rate.from_clock() + state.minimum() - next);
+      rate.set_postponed_by(rate.postponed_by() + state.minimum() - next);
+    }
+  }
+}
+
 }  // namespace
 
 void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
@@ -178,6 +191,7 @@ void Ledger::BeginRestore(const pb::LedgerState& saved, RoundEffect& effect) {
   }
 
   TakeOver(saved, effect);
+  PostponePendingRates(saved, state_);
   effect.scale = RoundScale{.clock = TrainingClock()};  // Rows expire by the saved clock.
   *state_.mutable_schedule() = saved.schedule();
   state_.set_enough_workers(false);
@@ -227,6 +241,7 @@ void Ledger::BeginRollback(const pb::Command::Restore& restore, RoundEffect& eff
     if (state_.rules() >= kRulesWithEvenRejoins)
       state_.set_minimum(std::max(state_.minimum(), worker.next_clock()));
   }
+  PostponePendingRates(saved, state_);
   effect.cleared = TrainingClock();
   state_.set_archived_workers(saved.archived_workers());
   if (!state_.marks().empty()) VoidLookups(effect);

@@ -254,7 +254,8 @@ void Ledger::SetRateOf(int number, double lr) {
   AddRate(table, Boundary(), lr);
   while (rates.size() > 1 && rates[1].from_clock() <= state_.minimum()) rates.DeleteSubrange(0, 1);
   if (UnderFirstRules()) return;
-  rates.DeleteSubrange(0, std::max(rates.size() - kPendingRatesKept, 0));
+  const int in_force = state_.rules() >= kRulesWithPendingRates ? 1 : 0;
+  rates.DeleteSubrange(in_force, std::max(rates.size() - kPendingRatesKept, 0));
   NoteChange(number);
 }
 
