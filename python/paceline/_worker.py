@@ -5,7 +5,6 @@ import contextlib
 import ctypes
 import math
 import os
-import time
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
@@ -64,7 +63,6 @@ class Worker:
         self._refusal_to_end = LateRefusal()  # Any Optimizer's next loop takes it back.
         # A weak reference to what tells the adapter that the script is past its last loop.
         self._before_barrier: Callable[[], Callable[[bool], bool] | None] = lambda: None
-        self._after_barrier: Callable[[], Callable[[float | None], None] | None] = lambda: None
         self._loads = Loads(self._handle)
         _connections.add(self._handle)
         chosen = ctypes.c_char_p()
@@ -291,12 +289,9 @@ class Worker:
         until it calls leave_barrier(), closes or dies.
         """
         place = _convert.text("a barrier's name", name), _convert.count("number", number)
-        began = time.monotonic()
         if (before := self._before_barrier()) is not None:
             before(True)
         _native.call("worker_barrier", self._handle.pointer, *place, _convert.seconds(timeout))
-        if number and (after := self._after_barrier()) is not None:
-            after(None if timeout is None else max(timeout - (time.monotonic() - began), 0))
 
     def leave_barrier(self) -> None:
         if not self._handle.inherited:

@@ -1,15 +1,20 @@
 """After dist.barrier(), a walk over parameters() lacks the steps of a rank whose loop ended later.
 
-With --control rank 0 calls refresh() after the barrier.
+With --closed, so does the state_dict() of a dense model whose worker has closed. With --control
+rank 0 calls refresh() after the barrier.
 
 Kind: wrong answer
 Needs: plain use (own batches outside epochs())
 Promise: docs/pytorch.md: one process's result
 Cause: Mirror._catch_up in python/paceline/torch/model/mirror.py runs only at a call, a copy or
-  state_dict().
+  state_dict(), and leaves a model that no longer needs its job.
 """
 
+# Open: wrong answer.
+# Variants: --closed
+
 import os
+import sys
 
 import torch
 import torch.distributed as dist
@@ -20,6 +25,8 @@ import paceline.torch as pt
 
 import forks
 import verdict
+
+CLOSED = "--closed" in sys.argv
 
 
 def script(job, folder, rank, first_ended):
@@ -34,12 +41,14 @@ def script(job, folder, rank, first_ended):
                 forks.wait(first_ended)
             model(torch.eye(2)[rank]).sum().backward()
             optimizer.step()
+        if CLOSED:
+            worker.close()
         first_ended.set()
         dist.barrier()
         if rank == 0:
             if verdict.CONTROL:
                 optimizer.refresh()
-            (weight,) = model.parameters()
+            (weight,) = model.state_dict().values() if CLOSED else model.parameters()
             torch.save(weight.flatten().tolist(), f"{folder}/weights")
 
 

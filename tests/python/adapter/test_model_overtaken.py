@@ -36,13 +36,13 @@ def test_a_barrier_after_own_batches_brings_the_others_later_steps(job, worker):
     assert first.saved() == 5
 
 
-def test_after_a_barrier_one_table_is_as_new_as_the_saved_model(job, worker):
+def test_after_a_barrier_one_table_does_not_move_the_model(job, worker):
     paceline.set_mode("async", job)
     (first := Counter(worker)).train(2)
     with paceline.connect(job) as other:
         Counter(other).train(3)
     worker.barrier("end", 1)
-    assert first.model[0].weight.sum().item() == 5
+    assert first.model[0].weight.sum().item() == 2
     assert first.saved() == 5
 
 

@@ -1,8 +1,7 @@
 """The model that a worker trains, as steps, pauses and edits come and go."""
 
-import weakref
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, nullcontext
 from typing import NamedTuple
 
 from torch import Tensor
@@ -11,7 +10,7 @@ import paceline
 from paceline import _unsaved
 from paceline._conditions import Atom, Condition, assign_if
 from paceline._convert import Bits
-from paceline._errors import Error, InvalidArgument
+from paceline._errors import InvalidArgument
 from paceline.torch.model.carried import Carried, Progress
 from paceline.torch.model.counts import require_exact_counts
 from paceline.torch.model.expiry import Expiry
@@ -28,8 +27,6 @@ from paceline.torch.model.loader import Loader
 from paceline.torch.model.pin import Pin
 from paceline.torch.model.rounding import Rounding
 from paceline.torch.tables.gradient import Part
-
-_SECONDS_AFTER_BARRIER = 30.0  # A script may have ended its job before its last barrier.
 
 
 class _OpenStep(NamedTuple):
@@ -58,8 +55,7 @@ class Mirror(Loader):
         self._put_aside: _OpenStep | None = None
         self._carried = Carried(self._weights.dense, layout.inventory.merges)
         self._expiry, self._outline = Expiry(self.model, worker), outline(self.model)
-        self.late_steps = LateSteps(self._after_barrier)
-        worker._after_barrier = weakref.WeakMethod(self._after_barrier)
+        self.late_steps = LateSteps()
         self._written = Identities(layout, worker._catalog)
         self._pinned = Identities(layout, observer._held()[1])
         self.show_newest(discard=True)
@@ -153,19 +149,9 @@ class Mirror(Loader):
 
     def _catch_up(self) -> None:
         with self._lock:
-            if self._may_move():
+            is_in_use = self._is_busy or self.is_editing or self.is_copying or self.has_open_step
+            if self.pin is not None and not is_in_use:
                 self.late_steps.catch_up(self._move_to_newest)
-
-    def _after_barrier(self, timeout: float | None = None) -> None:
-        """The barrier has not failed, so an error is left for the model's next call or copy."""
-        with self._lock, suppress(Error):
-            if self.late_steps.may_come and self._may_move() and not self.worker._has_left:
-                with self.within(_SECONDS_AFTER_BARRIER if timeout is None else timeout):
-                    self._move_to_newest()
-
-    def _may_move(self) -> bool:
-        is_in_use = self._is_busy or self.is_editing or self.is_copying or self.has_open_step
-        return self.pin is not None and not is_in_use
 
     def _move_to_newest(self) -> None:
         """Unless that would mix it with the script's own weights, or its job may have ended."""

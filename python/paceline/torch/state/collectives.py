@@ -22,7 +22,7 @@ from paceline._errors import Error
 _barriers: "weakref.WeakKeyDictionary[paceline.Worker, str]" = weakref.WeakKeyDictionary()
 _SECONDS_BETWEEN_LOOKS = 0.5
 _WORDS = ("barrier", "reduce", "gather", "scatter", "broadcast", "all_to_all")
-_WRAPPERS = ("paceline.torch.model.late_steps", "paceline.torch.state.async_saves")  # Of a group's.
+_WRAPPER = "paceline.torch.state.async_saves"  # Of a group's methods.
 
 
 def has_peers() -> bool:
@@ -98,7 +98,7 @@ class _Watch:
     def _collective(self) -> _Collective | None:
         """The one that the thread is in."""
         frame, world = sys._current_frames().get(self._thread), dist.group.WORLD
-        while frame is not None and frame.f_globals.get("__name__") in _WRAPPERS:
+        while frame is not None and frame.f_globals.get("__name__") == _WRAPPER:
             frame = frame.f_back
         if frame is None or world is None or frame.f_globals is not vars(dist.distributed_c10d):
             return None

@@ -77,7 +77,7 @@ def _heard_load(
     keys = () if _IS_LATE in vars(self) else dict(self._parameters.items())
     given = {key: it for key in keys if _is_ordinary(it := state_dict.get(prefix + key))}
     before, earlier = _checksums(self, given), early_loads_of(self)
-    _load(self, state_dict, prefix, local_metadata, *args, **kwargs)
+    _load(self, state_dict, prefix, local_metadata, *args, **kwargs)  # type: ignore[no-untyped-call]
     for key, after in _checksums(self, given).items() - before.items():
         first = earlier[key].before if key in earlier else before.get(key, 0)
         is_from_outside = not given[key].untyped_storage().resizable()
