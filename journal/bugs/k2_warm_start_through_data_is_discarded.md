@@ -9,7 +9,7 @@ or made its own from the same values and the same state of the generator. So a s
 
 **Cost.** Two reads of all parameters. A seeded daily script that sets a bias from its data must do so before `convert`, as the refusal says.
 
-**Left.** A copy before `convert`, and an unseeded script's second copy, look like a draw. `copy_before_convert_is_discarded.py` shows it. [Two attempts](warm_start_like_a_draw_is_lost.md) have failed, and two more were weighed:
+**Left.** A load before `convert`, and an unseeded script's second copy, look like a draw. `load_before_convert_is_discarded.py` shows it. [Two attempts](warm_start_like_a_draw_is_lost.md) have failed, and two more were weighed:
 
 | idea | what it would cost |
 |---|---|

@@ -1,15 +1,12 @@
-# A load before `convert` was discarded
+# A load before `convert` is discarded
 
-**Found by** its authors, as what [a fix](k2_warm_start_through_data_is_discarded.md) had left. With no `start=`, the loaded weights gave way to a trial run's. So did those of a dense model that was never converted.
+**Open.** Found by its authors, as what [a fix](k2_warm_start_through_data_is_discarded.md) had left. With no `start=`, weights that are loaded or copied in before `convert` give way to a trial run's. So do those of a dense model that is never converted.
 
-**Cause.** Loads were heard by hooks, which only `convert` sets.
+**Cause.** Loads are heard by hooks, which only `convert` sets.
 
-**Fix.** The adapter hears `load_state_dict()` on every module. A parameter that still holds what was loaded is refused if the job began from other values.
-These are let through: a checkpoint that a trainer of the same job has saved, a copy within the model, an unseeded script's load of its own draw, and any load into a job that 0.8.0 began, which has no checksums to compare with.
+**What failed.** The adapter heard `load_state_dict()` on every module, and signed a trainer's own `state_dict()` to let a resume through. That is undone:
 
-**Cost.** A load into an unconverted module copies and reads its parameters twice, in any process that has imported the adapter.
-A script's own checkpoint is known by its `state_dict()`'s metadata, so one that is rebuilt as a plain `dict` needs `start=`, as it does after `convert`.
+- It reached modules that never meet a job, which [crashed](load_into_an_unrelated_module_crashes.md) or [could not be scripted](trained_weights_cannot_be_scripted.md).
+- It refused sound restarts, which load [their own checkpoint](restart_with_its_own_checkpoint_is_refused.md) or [a draw](numpy_draw_that_is_loaded_is_refused.md). Bare tensors do not say where they come from, so this part has no repair.
 
-**Left.** A copy by hand or `from_pretrained` before `convert` looks like a draw: `copy_before_convert_is_discarded.py`.
-
-**Test.** The script of this name, and `tests/python/adapter/test_state_written.py`.
+**Test.** The script of this name and `copy_before_convert_is_discarded.py`, which are expected to fail.

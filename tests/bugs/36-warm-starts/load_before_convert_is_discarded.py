@@ -6,6 +6,7 @@ Needs: plain use
 Cause: convert() is given the same kind of model by a restart that draws its weights with no seed.
 """
 
+# Open: nothing shows the load.
 import torch
 
 import paceline

@@ -1,6 +1,5 @@
 """Weights that are written after convert() start the job or are refused. Draws are no such loss."""
 
-import io
 import random
 
 import numpy as np
@@ -77,55 +76,3 @@ def test_a_dropped_table_begins_from_what_is_written_then(worker):
     launch(worker)
     paceline.drop_table("1.weight", worker.job)
     assert launch(worker, WRITES["data"]) == launch(worker, WRITES["data"]) == [[7] * 4] * 4
-
-
-def loading(worker, load=lambda _: None, converts=True):
-    model = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4))
-    load(model)
-    model = pt.convert(model) if converts else model
-    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 0.01), model, worker)
-    for batch in optimizer.steps([torch.ones(4)]):
-        model(batch).sum().backward()
-        optimizer.step()
-    return model
-
-
-def saved(module):
-    torch.save(module.state_dict(), file := io.BytesIO())
-    return torch.load(io.BytesIO(file.getvalue()))
-
-
-@pytest.mark.parametrize("converts", [True, False])
-@pytest.mark.parametrize("loads_first", [True, False])
-def test_a_load_before_convert_that_would_be_lost_is_refused(worker, loads_first, converts):
-    def load(model):
-        model[0].load_state_dict(saved(nn.Linear(4, 4)))
-
-    loading(worker, load if loads_first else lambda _: None, converts)
-    with pytest.raises(paceline.InvalidArgument, match=r"0\.weight.*start=NAME"):
-        loading(worker, load, converts)
-
-
-@pytest.mark.parametrize(
-    "load",
-    [
-        lambda it, file: it[0].load_state_dict(file),
-        lambda it, file: [it[0].load_state_dict(file), it[0].weight.data[-1].normal_()],
-        lambda it, file: it[0].load_state_dict(saved(it[0]) | {"bias": file["bias"]}),
-        lambda it, _: it[1].load_state_dict(saved(it[0])),
-        lambda it, _: it[1].load_state_dict(nn.Linear(4, 4).state_dict()),
-    ],
-)
-def test_a_restart_may_load_the_same_file_or_a_draw_before_convert(worker, load):
-    file = saved(nn.Linear(4, 4))
-    for _ in range(2):
-        loading(worker, lambda it: load(it, file))
-
-
-def test_only_its_own_job_takes_a_checkpoint_for_a_resume(worker):
-    checkpoint = saved(loading(worker))
-    loading(worker, lambda it: it.load_state_dict(checkpoint))
-    with paceline.local_cluster(1, replicas=1) as job, paceline.connect(job) as other:
-        loading(other)
-        with pytest.raises(paceline.InvalidArgument, match="start=NAME"):
-            loading(other, lambda it: it.load_state_dict(checkpoint))

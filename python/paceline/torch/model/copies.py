@@ -12,7 +12,6 @@ from torch import Tensor, nn
 from paceline.torch.model.inventory import named_tensors
 from paceline.torch.model.link import Link, parts_of, unwrapped
 from paceline.torch.tables.convert import plain_name
-from paceline.torch.tables.early_loads import sign
 from paceline.torch.tables.intercept import plain, read_only
 from paceline.torch.tables.rows import WithoutRows
 from paceline.torch.tables.table import Table
@@ -54,11 +53,9 @@ class Copies:
                 state = method(*args, **kwargs)
             finally:
                 self._thread.is_copying = False
-            prefix = kwargs.get("prefix", "")
-            sign(state, module, prefix)
             if not kwargs.get("keep_vars"):
                 own = [key for key in state if key not in others]
-                state.update(_copies(module, state, own, prefix, saved))
+                state.update(_copies(module, state, own, kwargs.get("prefix", ""), saved))
         return state
 
 

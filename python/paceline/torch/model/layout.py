@@ -29,7 +29,7 @@ from paceline.torch.tables.listed import Piece
 from paceline.torch.tables.seeding import keep_initial_rows
 from paceline.torch.tables.table import Table
 from paceline.torch.tables.warm_start import digest_of_loads
-from paceline.torch.tables.written import resumed_in, written_in
+from paceline.torch.tables.written import written_in
 
 STAMP = "stamp"  # A record that changes with every write to the model that is no step.
 
@@ -141,13 +141,11 @@ class Layout:
         own = self._checksums(filter(self._declarer.starts_from_values, old))
         return sorted(name for name, it in own.items() if it not in (0, theirs[name]))
 
-    def lost_writes(self, start: int) -> list[str]:
-        """The tables that began from other weights than the script has written or loaded."""
+    def lost_writes(self) -> list[str]:
+        """The tables that began from other weights than the script has written since convert()."""
         theirs = self._stored.model.written if self._stored.model else {}
         old = (theirs.keys() - self._misfit.grown.keys()) & self._written.keys()
-        resumed = resumed_in(self.model, start)
-        new = (it for it in old if self._written[it].checksum not in resumed)
-        return sorted(it for it in new if self._written[it].is_lost_to(theirs[it]))
+        return sorted(it for it in old if self._written[it].is_lost_to(theirs[it]))
 
     def declare(self, worker: paceline.Worker, rule_of: RuleOf, **options: Any) -> None:
         """`options` are those of Worker.dense. It is harmless to repeat."""

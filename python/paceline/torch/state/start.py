@@ -12,7 +12,6 @@ from paceline._kept import Kept
 from paceline.torch.model.layout import Layout
 from paceline.torch.model.stored import DESCRIPTION, Stored
 from paceline.torch.state.records import LAST_EDIT, START, TABLE, Claim, Records, wait_until
-from paceline.torch.tables.early_loads import note_start
 from paceline.torch.tables.listed import slices
 
 _BEGUN = "checksums of the start"  # Of each table. It is empty while a worker fills them.
@@ -48,7 +47,6 @@ class Start:
     def run(self) -> None:
         """Returns once the job holds this model, with the starting weights that count."""
         self._await(self._try)
-        note_start(self._layout.model, (self._found() or self.own).session)
 
     def require_own(self) -> None:
         """A relaunched rank 0 may be giving the job another start, or may have done so."""
@@ -197,7 +195,7 @@ class Start:
         if own.name or found.name:
             return own.name != found.name
         return own.loaded not in ("", found.loaded) or bool(
-            self._layout.lost_values() or self._layout.lost_writes(found.session)
+            self._layout.lost_values() or self._layout.lost_writes()
         )
 
     def _refuse_other(self, found: Origin) -> None:
@@ -211,13 +209,13 @@ class Start:
             )
         if self._is_other(found):
             self._refuse_lost_load("other weights have started the job")
-        if not self.own.name and (tables := self._layout.lost_writes(found.session)):
+        if not self.own.name and (tables := self._layout.lost_writes()):
             raise InvalidArgument(
-                f"this script has loaded {tables}, or written them after convert(), but other "
+                f"this script has written {tables} after convert(), but other "
                 "weights have started the job, so these would be lost. Name a warm start with "
                 "Optimizer(..., start=NAME) on every worker, from the job's first launch on. If "
-                "they are only initial values, set them before convert(), and load nothing. To "
-                "overwrite the job's, write them in `with optimizer.editing(NAME):`"
+                "they are only initial values, set them before convert(). To overwrite the job's, "
+                "write them in `with optimizer.editing(NAME):`"
             )
 
     def _refuse_other_name(self, found: Origin) -> None:

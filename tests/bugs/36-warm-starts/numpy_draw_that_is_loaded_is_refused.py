@@ -1,0 +1,40 @@
+"""A script that draws initial weights from NumPy with no seed, and gives them with load_state_dict()
+before convert(), as for GloVe with random rows for unknown words, is refused at every restart.
+
+With --control it draws them from PyTorch.
+Kind: needless error
+Promise: docs/pytorch.md: weights with no name are only initial values. The journal of d09acfb5 lets
+  "an unseeded script's load of its own draw" through.
+Cause: early_loads takes from_numpy()'s memory for a file's, since it cannot be resized.
+"""
+
+import numpy as np
+import torch
+
+import paceline
+import paceline.torch as pt
+
+import verdict
+
+
+def launch(job):
+    model = torch.nn.Sequential(torch.nn.Embedding(4, 2), torch.nn.Linear(2, 1))
+    for layer in model:
+        drawn = torch.from_numpy(np.random.normal(size=layer.weight.shape))
+        drawn = torch.randn_like(drawn) if verdict.CONTROL else drawn
+        layer.load_state_dict({"weight": drawn}, strict=False)
+    with paceline.connect(job) as worker:
+        pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), pt.convert(model), worker)
+
+
+def main(job, *_):
+    launch(job)
+    try:
+        launch(job)
+    except paceline.InvalidArgument as error:
+        print("refused:", error)
+        return True
+    return False
+
+
+verdict.conclude(verdict.on_cluster, main)
