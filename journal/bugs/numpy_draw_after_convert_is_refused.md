@@ -1,12 +1,8 @@
-# An unseeded draw from NumPy after `convert` was refused
+# An unseeded draw from NumPy after `convert` is refused
 
-**Found by** an independent test of this release's fixes. If PyTorch was seeded, a restart's draw looked like [a copy of other weights](k2_warm_start_through_data_is_discarded.md).
+**Open.** Found by an independent test of this release's fixes. If PyTorch is seeded, such a draw looks like [a copy of other weights](k2_warm_start_through_data_is_discarded.md).
+To allow it would lose that copy in silence, which is worse than a refusal that says to initialise before `convert`.
 
-**Cause.** The digest of what an initializer goes by had only PyTorch's generator.
+**What failed.** Counting the generators of NumPy and Python as inputs too [hid a lost warm start](seeded_shuffle_hides_a_lost_warm_start.md), and the search for them [broke other threads](convert_breaks_another_threads_tuple.md).
 
-**Fix.** It also has each generator of NumPy's or Python's that has moved, or was made with no seed, between `convert` and `Optimizer`.
-One that has stood still is left out. Every process has unseeded ones, so they would hide every copy.
-
-**Cost.** If the first launch wrote weights too, a copy of others goes unseen beside such a draw, as in any unseeded script.
-
-**Test.** The script of this name, and `tests/python/adapter/test_state_written.py`.
+**Test.** The script of this name.

@@ -8,6 +8,7 @@ Promise: A1 and A21 ("Weights with no name are only initial values")
 Cause: python/paceline/torch/tables/written.py:_inputs supposes that an initializer goes only by
   PyTorch's CPU generator, version and instruction set.
 """
+# Open: a script that copies other pretrained weights makes the same calls.
 
 import numpy as np
 import torch

@@ -1,7 +1,5 @@
 """Weights that are written after convert() start the job or are refused. Draws are no such loss."""
 
-import random
-
 import numpy as np
 import pytest
 import torch
@@ -52,24 +50,6 @@ def test_a_seeded_script_may_not_copy_other_weights_than_at_first(worker):
 def test_a_restart_may_initialise_again_or_not(worker, how, seed):
     write = (INITS | WRITES)[how]
     assert launch(worker, write, seed=seed) == launch(worker, write, seed=seed) == launch(worker)
-
-
-@pytest.mark.parametrize("source", ["new", "kept", "global", "python"])
-def test_a_seeded_restart_may_draw_from_another_generator(worker, source):
-    kept = np.random.default_rng()
-    draw = {
-        "new": lambda: np.random.default_rng().random(),
-        "kept": kept.random,
-        "global": np.random.random,
-        "python": random.random,
-    }[source]
-    first, again = (launch(worker, lambda it: it.weight.data.fill_(draw()), seed=0) for _ in "12")
-    assert first == again
-
-
-def test_a_generator_that_is_not_drawn_from_hides_no_copy(worker):
-    _unused = np.random.default_rng()
-    test_a_seeded_script_may_not_copy_other_weights_than_at_first(worker)
 
 
 def test_a_dropped_table_begins_from_what_is_written_then(worker):

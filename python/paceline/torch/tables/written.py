@@ -7,11 +7,9 @@ from typing import NamedTuple
 import torch
 from torch import Tensor, nn
 
-from paceline.torch.tables.generators import generator_states
 from paceline.torch.tables.warm_start import checksum_of_tensors
 
 _SEEN = "_paceline_seen"  # On a module: the type and checksum of each parameter at convert().
-_GENERATORS = "_paceline_generators"  # And generator_states() then.
 
 
 class Written(NamedTuple):
@@ -28,10 +26,8 @@ class Written(NamedTuple):
 
 
 def watch_writes(model: nn.Module) -> None:
-    states = sorted(generator_states())
     for module in model.modules():
         if _SEEN not in vars(module):
-            vars(module)[_GENERATORS] = states
             plain = _plain_parameters(module).items()
             vars(module)[_SEEN] = {key: (it.dtype, checksum_of_tensors(it)) for key, it in plain}
 
@@ -45,22 +41,18 @@ def end_watch(model: nn.Module) -> None:
 def written_in(model: nn.Module, weights: Mapping[str, Tensor]) -> dict[str, Written]:
     """Of those that convert() has seen, and that have not been cast since."""
     names, found = {id(it): name for name, it in weights.items()}, {}
-    states = generator_states()
     for module in model.modules():
-        drawn = states.difference(vars(module).get(_GENERATORS, states))
         for key, weight in _plain_parameters(module).items():
             dtype, before = vars(module).get(_SEEN, {}).get(key, (None, 0))
             if id(weight) in names and dtype == weight.dtype:
                 now = checksum_of_tensors(weight)
-                inputs = None if now == before else _inputs(before, drawn)
-                found[names[id(weight)]] = Written(now, inputs)
+                found[names[id(weight)]] = Written(now, None if now == before else _inputs(before))
     return found
 
 
-def _inputs(before: int, drawn: set[int]) -> int:
+def _inputs(before: int) -> int:
     machine = f"{torch.__version__} {torch.backends.cpu.get_cpu_capability()}"
     machine += f" {torch.get_num_threads()}"  # Sums round by how they are split.
-    machine += "".join(f" {state}" for state in sorted(drawn))
     return zlib.crc32(f"{before} {checksum_of_tensors(torch.get_rng_state())} {machine}".encode())
 
 

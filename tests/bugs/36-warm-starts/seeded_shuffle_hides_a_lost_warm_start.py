@@ -1,0 +1,42 @@
+"""A fully seeded script's warm start through `.data` is lost in silence if it shuffles its data with
+NumPy between convert() and Optimizer, and a trial run had less data.
+
+With --control it does not shuffle, and is refused.
+Kind: lost data
+Promise: docs/pytorch.md: such a write is refused unless "the script draws with no seed".
+Cause: written._inputs takes any draw from NumPy or `random` for an initializer's (de8af317).
+"""
+
+import numpy as np
+import torch
+
+import paceline
+import paceline.torch as pt
+
+import verdict
+
+
+def launch(job, value, examples):
+    torch.manual_seed(0)
+    np.random.seed(0)
+    model = pt.convert(torch.nn.Linear(1, 1, bias=False))
+    model.weight.data.copy_(torch.full((1, 1), value))
+    if not verdict.CONTROL:
+        np.random.permutation(examples)
+    with paceline.connect(job) as worker:
+        pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
+        return model.weight.item()
+
+
+def main(job, *_):
+    launch(job, 1.0, 100)
+    try:
+        weight = launch(job, 7.0, 1000)
+    except paceline.InvalidArgument as error:
+        print("refused:", error)
+        return False
+    print("the script wrote 7, and the job has", weight)
+    return weight != 7
+
+
+verdict.conclude(verdict.on_cluster, main)
