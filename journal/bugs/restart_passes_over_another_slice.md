@@ -4,7 +4,7 @@
 
 **Cause.** A restart [passed over](k15_kill_in_validation_trains_the_epoch_twice.md) any sequence at that loop's place, whatever it held.
 
-**Fix.** The job has a digest of the rows in the list, the array, or the loader's tensors, list or subset. It does not depend on their order, unless they are so many that it takes a sample. A loop with another digest, or none, is trained.
+**Fix.** The job has a digest of the rows in the list, the array, or the loader's tensors, list or subset. It does not depend on their order. A loop with another digest, or none, is trained.
 
 **Cost.** In `epochs()`, a loop looks through such a source as it begins.
 

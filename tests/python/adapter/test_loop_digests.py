@@ -7,6 +7,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 import torch
+from torch.nn.utils.rnn import pad_sequence
+from torch.utils.data import DataLoader, Subset, TensorDataset
 
 from paceline.torch.loop import digests
 
@@ -38,3 +40,25 @@ def test_it_knows_nothing_of_other_objects():
     tensors = [torch.eye(2).to_sparse(), torch.eye(2).to_sparse_csr(), torch.eye(2, device="meta")]
     for value in object(), iter([1]), circle, *tensors, *nested:
         assert digests.of_batch([1, value]) is None
+
+
+def padded(order):
+    rows = [torch.full((1 + it % 70,), it + 1) for it in order.tolist()]
+    return [pad_sequence(rows[at : at + 3], batch_first=True) for at in range(0, len(rows), 3)]
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda order: DataLoader([(it, str(it), it / 2, 2 ** (it % 70)) for it in order.tolist()]),
+        lambda order: DataLoader([{"x": it.repeat(3), "y": it, "z": it.numpy()} for it in order]),
+        lambda order: DataLoader(TensorDataset(order[:, None].expand(-1, 1000))),
+        lambda order: DataLoader(Subset(TensorDataset(order), range(len(order)))),
+        lambda order: DataLoader(Subset(Subset(list(range(6000)), range(1, 6000)), order)),
+        lambda order: order.repeat_interleave(20).tolist(),
+        padded,
+    ],
+)
+def test_a_large_source_is_known_in_any_order(make):
+    first, again = (digests.of_source(make(torch.randperm(5000))) for _ in range(2))
+    assert first == again != digests.of_source(make(torch.arange(1, 5001)))

@@ -3,9 +3,10 @@
 import dataclasses
 import hashlib
 import math
-from collections import UserDict, deque
-from collections.abc import Iterable
+from collections import UserDict, defaultdict, deque
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from itertools import chain, islice
 from pathlib import PurePath
 from types import SimpleNamespace
 from typing import Any
@@ -17,85 +18,142 @@ from torch.utils.data import DataLoader, Subset, TensorDataset
 
 from paceline.torch.loop.sizes import is_bar
 
-# Of larger data, evenly spaced parts stand for the whole. Another order then looks like other data.
-_MOST_ELEMENTS, _MOST_ATOMS, _MOST_MEMBERS, _MOST_EXAMPLES = 2**22, 2**16, 2**12, 2**8
-_MOST_COLUMNS = 32  # That count with their places. All count in their row's sum.
+_ELEMENTS, _MEMBERS = 2**22, 2**12  # That are taken at a time.
+# These count with their places, and all in their row's sum. So zeros that pad a row do not count.
+_COLUMNS = np.unique((1.3 ** np.arange(80)).astype(np.int64)) - 1
 _DEEPEST = 8
-_ATOM = int | float | str | bytes | PurePath | None
+_MASK = 2**64 - 1
 _INTEGERS = {1: torch.int8, 2: torch.int16, 4: torch.int32}
 
 
 def of_batch(batch: Any) -> int | None:
     """None if it holds anything but plain values, arrays, tensors and containers of those."""
-    return _of_value(batch, _MOST_MEMBERS)
+    with suppress(Exception):  # Also if it has no plain bytes, as a sparse or nested tensor.
+        return _of_values([batch]) & _MASK
+    return None
 
 
 def of_source(batches: Any) -> int | None:
     """Of one that begins afresh. It loads nothing, and does not depend on a loader's shuffle."""
     if is_bar(batches):
         return of_source(batches.iterable)
-    if not isinstance(batches, DataLoader):
-        return _of_data(batches, _MOST_MEMBERS)
-    order = batches.sampler if batches.batch_sampler is None else batches.batch_sampler
-    order = getattr(order, "sampler", order)
-    chosen = _of_data(getattr(order, "indices", order), _MOST_MEMBERS)
-    return _sum([_of_data(batches.dataset, _MOST_EXAMPLES), chosen])
+    with suppress(Exception):
+        if not isinstance(batches, DataLoader):
+            return _of_data(batches) & _MASK
+        order = batches.sampler if batches.batch_sampler is None else batches.batch_sampler
+        order = getattr(order, "sampler", order)
+        if hasattr(order, "indices"):
+            return _of_data(Subset(batches.dataset, order.indices)) & _MASK
+        return (_of_data(batches.dataset) + _of_data(order)) & _MASK
+    return None
 
 
-def _of_data(data: Any, most: int) -> int | None:
+def _of_data(data: Any) -> int:
     if isinstance(data, Subset):
-        return _sum([_of_data(data.dataset, most), _of_data(data.indices, most)])
-    data = data.tensors if isinstance(data, TensorDataset) else data
+        return _of_chosen(data.dataset, data.indices) + _of_data(data.indices)
+    data = getattr(data, "tensors", data) if isinstance(data, TensorDataset) else data
     is_held = isinstance(data, list | tuple | range | deque | Tensor | np.ndarray)
-    return _of_value(data, most) if is_held else 0
+    return _of_values([data]) if is_held else 0
 
 
-def _of_value(value: Any, most: int, depth: int = 0) -> int | None:
-    if isinstance(value, _ATOM):
-        text = value if isinstance(value, bytes) else ascii(value).encode()
-        return int.from_bytes(hashlib.blake2b(text, digest_size=8).digest(), "little")
-    with suppress(Exception):  # It has no plain bytes, as a sparse or nested tensor.
-        if isinstance(value, Tensor):
-            return _of_tensor(value.detach())
-        if isinstance(value, np.ndarray | np.generic) and not value.dtype.hasobject:
-            return _of_array(np.asarray(value))
-    if depth == _DEEPEST or (members := _members_of(value)) is None:
-        return None
-    limit = _MOST_ATOMS if len(members) and isinstance(members[0], _ATOM) else most
-    return _sum(_of_value(it, most, depth + 1) for it in _spaced(members, limit))
+def _of_chosen(data: Any, indices: Any) -> int:
+    """So that each of many small subsets does not read all the data."""
+    if type(data) is TensorDataset:
+        return sum(_of_chosen(it, indices) for it in data.tensors)
+    if type(data) in (list, tuple):
+        return _of_values(data[it] for it in indices)
+    if type(data) in (Tensor, np.ndarray):
+        parts = _chunks(map(int, indices), _rows_at_a_time(data))
+        return sum(_of_values([data[it]]) for it in parts)
+    return _of_data(data)
+
+
+def _of_values(values: Iterable[Any], depth: int = 0) -> int:
+    total = 0
+    for chunk in _chunks(values, _MEMBERS):
+        for kind in (kinds := set(map(type, chunk))):
+            alike = chunk if len(kinds) == 1 else [it for it in chunk if type(it) is kind]
+            total += _of_alike(alike, depth)
+    return total
+
+
+def _of_alike(values: list[Any], depth: int) -> int:
+    first = values[0]
+    if isinstance(first, Tensor):
+        return sum(map(_of_tensor, _blocks(values)))
+    if isinstance(first, np.memmap):
+        values = [_spaced(it, _rows_at_a_time(it)) for it in values]
+    if isinstance(first, np.ndarray | np.generic) and not any(it.dtype.hasobject for it in values):
+        return sum(map(_of_array, _blocks(map(np.asarray, values))))
+    if isinstance(first, float):
+        return _of_array(np.array(values, np.float64))
+    if isinstance(first, int):
+        return int(_mixed(np.array([it & _MASK for it in values], np.uint64)).sum())
+    if isinstance(first, str | bytes | PurePath | None):
+        return sum(map(_of_text, values))
+    if depth == _DEEPEST:
+        raise RecursionError
+    return _of_values(chain.from_iterable(map(_members_of, values)), depth + 1)
 
 
 def _members_of(value: Any) -> Any:
+    for kind in tuple, list, deque:
+        if isinstance(value, kind):  # A subclass's own methods may load examples.
+            return kind.__iter__(value)
     if isinstance(value, dict | UserDict):
-        return list(value.values())
+        return value.values()
     if isinstance(value, SimpleNamespace):
-        return list(vars(value).values())
+        return vars(value).values()
     if dataclasses.is_dataclass(value):
         return [getattr(value, it.name, None) for it in dataclasses.fields(value)]
     if isinstance(value, np.ndarray):
         return value.ravel()
-    if isinstance(value, deque):
-        return list(value)
-    return value if isinstance(value, list | tuple | range) else None
+    if isinstance(value, range):
+        return chain(_spaced(value[:-1], _MEMBERS), value[-1:])
+    raise TypeError(type(value))
+
+
+def _of_text(value: Any) -> int:
+    text = value if isinstance(value, bytes) else ascii(value).encode()
+    return int.from_bytes(hashlib.blake2b(text, digest_size=8).digest(), "little")
+
+
+def _blocks(arrays: Iterable[Any]) -> Iterator[Any]:
+    """The rows of tensors or arrays. Small ones are joined, and large ones are cut."""
+    small = defaultdict(list)
+    for array in arrays:
+        if math.prod(shape := array.shape) <= _ELEMENTS // _MEMBERS:
+            small[shape, array.dtype, getattr(array, "device", None)].append(array)
+        else:
+            count = _rows_at_a_time(array)
+            yield from (array[at : at + count] for at in range(0, len(array), count))
+    for (shape, *_), alike in small.items():
+        library: Any = torch if isinstance(alike[0], Tensor) else np
+        yield library.concatenate(alike) if shape else library.stack(alike)
+
+
+def _rows_at_a_time(array: Any) -> int:
+    return int(_ELEMENTS // max(math.prod(array.shape[1:]), 1) + 1)
 
 
 def _of_tensor(tensor: Tensor) -> int:
-    rows = _rows_of(tensor).contiguous()
+    rows = _rows_of(tensor.detach()).contiguous()
     rows = rows.view(_INTEGERS.get(rows.itemsize, torch.int64))
-    columns, sums = _spaced(rows.T, _MOST_COLUMNS).T, rows.sum(1, dtype=rows.dtype)
-    return _of_rows(columns.cpu().numpy(), sums.cpu().numpy())
+    return _of_rows(_columns_of(rows).cpu().numpy(), rows.sum(1, dtype=rows.dtype).cpu().numpy())
 
 
 def _of_array(array: Any) -> int:
     rows = np.ascontiguousarray(_rows_of(array))
     rows = rows.view(f"i{math.gcd(rows.itemsize, 4)}")
-    return _of_rows(_spaced(rows.T, _MOST_COLUMNS).T, rows.sum(1, rows.dtype))
+    return _of_rows(_columns_of(rows), rows.sum(1, rows.dtype))
 
 
 def _rows_of(array: Any) -> Any:
-    width = math.prod(array.shape[1:])
-    rows = _spaced(array if array.ndim else array[None], _MOST_ELEMENTS // max(width, 1) + 1)
-    return rows.reshape(len(rows), width)
+    return array.reshape(len(array), math.prod(array.shape[1:]))
+
+
+def _columns_of(rows: Any) -> Any:
+    return rows[:, _COLUMNS[: _COLUMNS.searchsorted(rows.shape[1])]]
 
 
 def _of_rows(columns: Any, sums: Any) -> int:
@@ -112,13 +170,11 @@ def _mixed(numbers: Any) -> Any:
 
 
 def _spaced(members: Any, most: int) -> Any:
+    """A sample stands only for what is not in memory: a range, or a mapped file."""
     return members[:: -(-len(members) // most)] if len(members) > most else members
 
 
-def _sum(digests: Iterable[int | None]) -> int | None:
-    total = 0
-    for each in digests:
-        if each is None:
-            return None
-        total += each
-    return total % 2**64
+def _chunks(values: Iterable[Any], size: int) -> Iterator[list[Any]]:
+    values = iter(values)
+    while chunk := list(islice(values, size)):
+        yield chunk

@@ -1,0 +1,13 @@
+# A shuffled list was trained on top of its edit
+
+**Found by** an independent test of the fixes, before their release. A restart had the same 300 examples in another order, and trained them again.
+
+**Cause.** The [digest](restart_passes_over_another_slice.md) took a sample of larger data, by position.
+
+**Fix.** It takes every row that is in memory. Zeros that pad the end of a row do not count.
+
+**Cost.** In `epochs()`, each loop reads its whole list or array once more.
+
+**Left.** A restart does not know a list of batches that it has grouped anew and padded in another way, or a large `np.memmap` that it has shuffled. Those [are trained again](kill_amid_own_batches_trains_them_again.md).
+
+**Test.** The script of this name, and `test_loop_digests.py`.
