@@ -298,6 +298,19 @@ def test_a_gradient_that_is_computed_from_the_old_one_clears_nothing(worker, cha
     pair(worker, script, own_gradients=True)
 
 
+@pytest.mark.filterwarnings("ignore:To copy construct")
+@pytest.mark.parametrize("copied", [torch.tensor, lambda it: torch.autograd.Variable(it.data)])
+@pytest.mark.parametrize("when", [{2}, {None}, {2, 0}])
+def test_a_copy_that_is_not_heard_clears_nothing(worker, copied, when):
+    def script(model, optimizer):
+        for used in threes(optimizer, [1, 2, 3, 1, None, 3, 1, 0, 3]):
+            ((model[1] if used is None else model[0] * used + model[1]).sum() / 3).backward()
+            if used in when:
+                model[0].grad = copied(model[0].grad)
+
+    pair(worker, script, own_gradients=True)
+
+
 def test_a_gradient_amid_a_group_is_compiled_past_and_copied_as_a_plain_one(worker):
     def script(model, optimizer):
         compiled = torch.compile(model, backend="aot_eager")

@@ -21,6 +21,12 @@ def is_zero(gradient: Tensor) -> bool:
         return not gradient.any()
 
 
+def _is_same(one: Tensor, other: Tensor) -> bool:
+    """Also in the signs of their zeros."""
+    one, other = one.to_dense(), other.to_dense().to(one.dtype)
+    return one.allclose(other, 0, 0, equal_nan=True) and one.signbit().equal(other.signbit())
+
+
 class Marks:
     """A dense mark is all -0.0, which adds nothing, and which a write of zeros changes.
 
@@ -29,11 +35,13 @@ class Marks:
 
     def __init__(self, mirror: Mirror) -> None:
         self._mirror = mirror
+        self._copied: set[str] = set()  # In any batch, by a read that is not heard.
         self.forget()
 
     def forget(self) -> None:
         self.dense: dict[str, tuple[Tensor, int]] = {}  # With their versions.
         self._calls: dict[str, Calls] = {}  # They are still heard after backward() has added.
+        self._heard: dict[str, Tensor] = {}  # The latest that were listened to.
         self._began_at_zero: dict[str, bool] = {}  # Of strangers that backward() has added to.
         self._parts: dict[str, Part] = {}
 
@@ -54,6 +62,7 @@ class Marks:
     def listen(self, name: str, gradient: Tensor) -> None:
         if name not in self._began_at_zero:  # The script may yet add the mark to that one.
             Heard.listen(gradient, self._calls[name])
+            self._heard[name] = gradient
 
     def before_adding(self, name: str) -> None:
         if (stranger := self._stranger(name)) is None:
@@ -92,7 +101,17 @@ class Marks:
         if self._calls[name].has_read or not self.is_replaced(name):
             return None
         with plain():
-            return self._mirror.parameters[name].grad
+            gradient = self._mirror.parameters[name].grad
+            if gradient is None or name in self._began_at_zero or not self._is_copy(name, gradient):
+                return gradient
+        self._copied.add(name)
+        self._calls[name].has_read = True
+        return None
+
+    def _is_copy(self, name: str, gradient: Tensor) -> bool:
+        """As by torch.tensor() or Variable(). Plain zeros alone do not show that."""
+        is_telling = name in self._copied or gradient.any() or gradient.to_dense().signbit().any()
+        return bool(is_telling) and _is_same(gradient, self._heard[name])
 
     def is_altered(self, name: str) -> bool:
         """By a write that neither clears nor adds, and so cannot reach the batches that wait."""
