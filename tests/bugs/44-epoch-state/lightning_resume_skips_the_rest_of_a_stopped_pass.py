@@ -1,6 +1,7 @@
 """stop_job() cuts a pass short, and Lightning saves that epoch as finished. A resume with
 ckpt_path=, as the manual advises, never trains the rest of that pass, and nothing says so.
 
+With --cleared the checkpoint is saved after clear_stop().
 In the control the script starts again with no checkpoint, and trains each item once.
 Kind: lost data
 Needs: plain use
@@ -9,6 +10,10 @@ Promise: A1; docs/pytorch-models.md: "A resume raises RolledBack if it would ski
 Cause: python/paceline/torch/state/course.py:Course.end_loop tells Resume only of finished passes,
   so the checkpoint does not name the stopped one that Lightning has gone past.
 """
+
+# Variants: --cleared
+
+import sys
 
 import pytorch_lightning as lightning
 import torch
@@ -54,6 +59,9 @@ def launch(job, folder, stops):
     )
     with paceline.connect(job) as worker:
         trainer.fit(Module(worker, stops), ckpt_path=max(folder.glob("*.ckpt"), default=None))
+        if stops and "--cleared" in sys.argv:
+            worker.clear_stop()
+            trainer.save_checkpoint(folder / "last.ckpt")
 
 
 def main(job, scratch, control):

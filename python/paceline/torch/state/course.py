@@ -260,6 +260,7 @@ class Course:
     def note_loop_closed(self) -> None:
         if self._epochs is not None:
             self._epochs.note_loop_closed()
+        self._skipped.close_loop(had_batches=self._progress.steps > 0)
         self._progress.note_left()
 
     def await_others_batches(self, timeout: float | None) -> None:
@@ -269,6 +270,7 @@ class Course:
 
     def end_loop(self, timeout: float | None = None) -> None:
         """The batches have run out. A loop that is left early does not call this."""
+        self.resume.stopped.end_loop()
         with self._records.within(timeout):
             self._require_state_unchanged()
             self._progress.end_loop()

@@ -26,13 +26,18 @@ class SkippedPasses:
         self._records, self.worker = records, records.worker
         self._refusal = self.worker._refusal_to_end
         self._reached: str | None = None  # The run's latest pass, if this script has come to it.
-        self._is_in_pass = False
+        self._is_in_pass = self._may_only_score = False
         self._handled = sys.exc_info()[1]  # The whole launch may run in an `except` clause.
         _unsaved.watch(self)
 
     def begin_loop(self, may_only_score: bool = False) -> None:
-        self._is_in_pass = False
+        self._is_in_pass, self._may_only_score = False, may_only_score
         if not may_only_score:
+            self.go_on()
+
+    def close_loop(self, had_batches: bool) -> None:
+        """A restart may have nothing left to train in a loop over its own batches."""
+        if self._may_only_score and (not had_batches or self.worker._bookmark.is_used):
             self.go_on()
 
     def go_on(self) -> None:

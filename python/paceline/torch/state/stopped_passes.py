@@ -11,14 +11,18 @@ class StoppedPasses:
         self._records = records
         self._latest: list[str] = []  # The last pass to begin before any stop, and those since.
         self._owed: list[str] = []  # Of the checkpoint that was loaded.
+        self._was_stopped = False  # Of the latest loop. It outlasts clear_stop().
 
     def begin_loop(self, name: str | None) -> None:
         """`name` is that of a pass that can be finished."""
         if not self._records.worker.stopped:
             self.require_none_before(name)
-            self._latest = []
+            self._latest, self._was_stopped = [], False
         if name is not None:
             self._latest.append(name)
+
+    def end_loop(self) -> None:
+        self._was_stopped = self._records.worker.stopped
 
     def note_step(self) -> None:
         self._owed = [it for it in self._owed if it not in self._latest]
@@ -28,7 +32,7 @@ class StoppedPasses:
         self._latest = []
 
     def saved(self, is_stopping: bool) -> list[str]:
-        return self._owed + (self._latest if is_stopping else [])
+        return self._owed + (self._latest if is_stopping or self._was_stopped else [])
 
     def load(self, names: list[str]) -> None:
         self._latest, self._owed = [], names
