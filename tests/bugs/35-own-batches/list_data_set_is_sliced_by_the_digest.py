@@ -1,4 +1,5 @@
-"""In epochs(), a DataLoader over a subclass of list with its own __getitem__ fails beyond 256 examples.
+"""In epochs(), a DataLoader over a subclass of list with its own __getitem__ fails beyond 256
+examples.
 
 With --control it has 200.
 Kind: needless error

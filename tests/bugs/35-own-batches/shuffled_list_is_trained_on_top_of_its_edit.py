@@ -1,5 +1,6 @@
-"""A seeded script shuffles a list of 300 examples at each epoch's top, and gives it to a DataLoader.
-After a kill in validation, the restart trains the same rows again, on top of the epoch's edit.
+"""A seeded script shuffles a list of 300 examples at each epoch's top, and gives it to a
+DataLoader. After a kill in validation, the restart trains the same rows again, on top of the
+epoch's edit.
 
 With --control the list has 200 examples.
 Kind: wrong answer

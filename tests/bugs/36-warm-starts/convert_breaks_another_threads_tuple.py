@@ -1,5 +1,6 @@
-"""convert() and Optimizer raise SystemError in an unrelated thread that is in `tuple(generator)`, as a
-reader's `tuple(load(it) for it in paths)` is, once the process has made an unseeded NumPy generator.
+"""convert() and Optimizer raise SystemError in an unrelated thread that is in `tuple(generator)`,
+as a reader's `tuple(load(it) for it in paths)` is, once the process has made an unseeded NumPy
+generator.
 
 With --control the generator has a seed.
 Kind: needless error (in code that has nothing to do with Paceline)

@@ -1,10 +1,10 @@
-"""A script that draws initial weights from NumPy with no seed, and gives them with load_state_dict()
-before convert(), as for GloVe with random rows for unknown words, is refused at every restart.
+"""A script that draws initial weights from NumPy with no seed, and gives them with
+load_state_dict() before convert(), as for GloVe with random rows for unknown words, is refused at
+every restart.
 
 With --control it draws them from PyTorch.
 Kind: needless error
-Promise: docs/pytorch.md: weights with no name are only initial values. The journal of d09acfb5 lets
-  "an unseeded script's load of its own draw" through.
+Promise: docs/pytorch.md: weights with no name are only initial values.
 Cause: early_loads takes from_numpy()'s memory for a file's, since it cannot be resized.
 """
 

@@ -1,9 +1,9 @@
-"""A restart that loads the state_dict() of its own trainer's `best = copy.deepcopy(model)` is refused.
-So is one that has saved with safetensors, or as `{k: v.cpu() for ...}`.
+"""A restart that loads the state_dict() of its own trainer's `best = copy.deepcopy(model)` is
+refused. So is one that has saved with safetensors, or as `{k: v.cpu() for ...}`.
 
 With --control it saves the model's own state_dict().
 Kind: needless error (that shows only at the first restart, when start= can no longer be given)
-Promise: docs/pytorch.md: "a restart may still load a state_dict() that the same job's trainer has saved".
+Promise: a script that worked on 0.8.0 goes on working.
 Cause: early_loads.sign is called only for the linked model, and writes only _metadata (d09acfb5).
 """
 

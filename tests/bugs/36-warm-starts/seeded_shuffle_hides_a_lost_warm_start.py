@@ -1,5 +1,5 @@
-"""A fully seeded script's warm start through `.data` is lost in silence if it shuffles its data with
-NumPy between convert() and Optimizer, and a trial run had less data.
+"""A fully seeded script's warm start through `.data` is lost in silence if it shuffles its data
+with NumPy between convert() and Optimizer, and a trial run had less data.
 
 With --control it does not shuffle, and is refused.
 Kind: lost data

@@ -1,5 +1,5 @@
-"""torch.jit.script fails for a fresh model that has loaded a trainer's checkpoint.
-Not every PyTorch has TorchScript, so any attribute that the load leaves counts too.
+"""torch.jit.script fails for a fresh model that has loaded a trainer's checkpoint. Not every
+PyTorch has TorchScript, so any attribute that the load leaves counts too.
 
 With --control it loads the checkpoint as a plain dict.
 Kind: needless error
