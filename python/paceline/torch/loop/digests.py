@@ -40,7 +40,7 @@ def of_source(batches: Any) -> int | None:
     with suppress(Exception):
         if not isinstance(batches, DataLoader):
             return _of_data(batches) & _MASK
-        order = batches.sampler if batches.batch_sampler is None else batches.batch_sampler
+        order: Any = batches.sampler if batches.batch_sampler is None else batches.batch_sampler
         order = getattr(order, "sampler", order)
         if hasattr(order, "indices"):
             return _of_data(Subset(batches.dataset, order.indices)) & _MASK
@@ -97,6 +97,7 @@ def _of_alike(values: list[Any], depth: int) -> int:
 
 
 def _members_of(value: Any) -> Any:
+    kind: Any
     for kind in tuple, list, deque:
         if isinstance(value, kind):  # A subclass's own methods may load examples.
             return kind.__iter__(value)
