@@ -234,22 +234,15 @@ TEST_F(ClickFormatsTest, AFirstLineThatCountsTheColumnsIsRefused) {
   }
 }
 
-TEST_F(ClickFormatsTest, WithNoHeaderColumnsComeAndGoOnlyAtTheEnd) {
+TEST_F(ClickFormatsTest, WithNoHeaderColumnsComeAndGoAtTheEnd) {
   const std::string first = "1,mon,ann,31,web\n0,mon,bob,45,app\n";
-  ColumnOptions next = After(first);
-  const std::string put_in = "1,tue,x,ann,31,web\n0,tue,y,bob,45,app\n";
-  EXPECT_THAT(ErrorOf(put_in, next), HasSubstr("column 3 holds the values of its column 2"));
-  EXPECT_THAT(ErrorOf("1,tue,31,tv\n0,tue,45,pc\n", next), HasSubstr("column 2 holds the values"));
-  EXPECT_THROW(LastDay({first, put_in}), InvalidArgument);  // As in one run.
+  const ColumnOptions next = After(first);
   for (const char* text :
        {"1,tue,ann,31,web,app\n0,tue,bob,45,app,web\n", "1,tue,cy,9,tv,x\n0,tue,di,8,pc,y\n",
         "1,tue,ann,31,,app\n0,tue,bob,45,,web\n", "1,tue,ann,31\n0,tue,bob,45\n"}) {
     EXPECT_EQ(Parse(text, next).size(), 2) << text;
   }
-  const std::string alike = "1,tue,ann,31,tv,web\n0,tue,bob,45,pc,app\n";
-  EXPECT_THAT(ErrorOf(alike, next), HasSubstr("--keep 5"));
-  next.keep = {"5"};
-  EXPECT_EQ(Parse(alike, next).size(), 2);
+  EXPECT_EQ(Parse("1,tue,ann,31,tv,web\n0,tue,bob,45,pc,app\n", next).size(), 2);
 }
 
 TEST_F(ClickFormatsTest, VersionsThatCameLaterDoNotChangeTheDecimalMark) {

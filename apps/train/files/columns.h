@@ -38,10 +38,9 @@ struct Column {
   std::string spaced_name = {}, marked_name = {};
   // Only in the first file that gives --multi to a trained column: some names that this splits.
   std::optional<std::set<std::string>> split_names = {};
-  std::set<uint64_t> multi_keys = {};      // And some of that file's features.
-  bool has_unnoted_names = false;          // A release before 0.8.0 has trained it.
-  std::set<std::string> first_cells = {};  // Only in this run, and with no header. None is blank.
-  Spaces spaces = Spaces::kUnsettled;      // What a cell such as 108 136 is.
+  std::set<uint64_t> multi_keys = {};  // And some of that file's features.
+  bool has_unnoted_names = false;      // A release before 0.8.0 has trained it.
+  Spaces spaces = Spaces::kUnsettled;  // What a cell such as 108 136 is.
   Names names = Names::kUnsettled;
   std::string commented_name = {};  // See CommentedHeader.
 

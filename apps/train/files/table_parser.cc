@@ -5,12 +5,10 @@
 
 #include <algorithm>
 #include <bit>
-#include <functional>
 #include <set>
 
 #include "apps/train/files/column_evidence.h"
 #include "apps/train/files/commented_header.h"
-#include "apps/train/files/moved_columns.h"
 #include "apps/train/files/row_parser.h"
 #include "apps/train/files/stray_lines.h"
 #include "apps/train/files/unknown_header.h"
@@ -160,13 +158,6 @@ class TableParser final : public RowParser {
     ChooseDecimalMark(lines, layout.decimal_mark, options.scoring);
     if (options.scoring) return;
     if (layout.decimal_mark == ',' && decimal_mark_ == '.') DoubtStrayPoints(lines);
-    if (has_header_) return;
-    ForEachCell(lines, [](WatchedColumn& column, std::string_view cell) {
-      if (!IsMissing(cell) && cell != "\\N" && ParseNumber(cell) != 0.0)
-        column.first_cells.emplace(cell);
-    });
-    RequireColumnsInPlace(options, std::vector<Column>(columns_.begin(), columns_.end()),
-                          std::bind_front(&TableParser::KeyOf, this));
   }
 
   Outcome Parse(std::string_view line, Labels* labels, ParsedRow& row) override {
@@ -298,21 +289,6 @@ class TableParser final : public RowParser {
     for (WatchedColumn& column : columns_) {
       if (are_stray && (!column.stray_points || column.comma_numbers)) column.point_giver = giver;
     }
-  }
-
-  std::optional<uint64_t> KeyOf(const Column& earlier, std::string_view cell) {
-    WatchedColumn column{{.name = earlier.name,
-                          .kind = earlier.kind,
-                          .comma_lists = earlier.comma_lists,
-                          .single_kind = earlier.single_kind,
-                          .spaces = earlier.spaces,
-                          .names = earlier.names}};
-    const auto number =
-        MayBeNumber(column, cell) ? ParseSavedNumber(cell, decimal_mark_) : std::nullopt;
-    if (column.kind == Kind::kNumber && !number) return HashOf(cell, column.seed);
-    ParsedRow row;
-    AddFeatures(column, cell, number, row);
-    return row.features.empty() ? std::nullopt : std::optional(row.features.back().key);
   }
 
   void ReportListsShown() const {

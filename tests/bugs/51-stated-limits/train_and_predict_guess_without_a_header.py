@@ -1,14 +1,12 @@
 """In a table with no header, `train` takes a column that was put in before the features for one
 that was added at the end. Every feature then loses its weights, with no error.
 
-With --header, `predict` scores a header that looks like ids, so each score is a line late.
-The control adds the column at the end, or has no header.
+The control adds the column at the end.
 Promise: docs/training.md: a file that could be read in two ways stops the run
 """
-# Variants: --header
+# Open: wrong answer.
 
 import subprocess
-import sys
 
 import numpy as np
 
@@ -41,11 +39,6 @@ def main(job, folder, control):
 
     train = "train --workers 1 --batch 30 --holdout 0"
     run(train, rows(features, 3000))
-    if "--header" in sys.argv:
-        header = [] if control else ["f1,f2"]
-        scores = run("predict", header + [features(row) for row in USERS], not control)
-        print("scores for 60 rows:", scores and len(scores))
-        return scores is not None and len(scores) != 60
     before = gap(features)
     if run(train, rows(wider, 30), not control) is None:
         return False
