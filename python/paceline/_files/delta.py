@@ -262,7 +262,7 @@ class DeltaSource(Source):
     def _change(self, snapshot: Snapshot, cursor: Cursor, findings: Findings) -> Change:
         if cursor.base is None:
             return Change(snapshot.files, cursor.deletes, {})
-        changes = Changes(cursor.spans, cursor.deletes.merged(), findings.items, self._count)
+        changes = Changes(cursor.spans, cursor.deletes, findings.items, self._count)
         if cursor.base == cursor.version - 1 and (before := self._snapshot(cursor.base)):
             return changes.between(before, snapshot)
         return changes.since(cursor.base, snapshot)

@@ -102,13 +102,6 @@ class Deletes:
         may_be_earlier = partition not in before and self.earlier.covers(partition)
         return self.owed.get(partition, self.earlier.rows if may_be_earlier else 0)
 
-    def merged(self) -> "Deletes":
-        """Gives a partition that was both thinned and emptied one count, since its rows may come
-        back in any order, and only some of them have ranges."""
-        both = {each: rows for each, rows in self.thinned.owed.items() if each in self.owed}
-        owed = {each: rows + both.get(each, 0) for each, rows in self.owed.items()}
-        return replace(self, owed=owed, thinned=self.thinned.without(both))
-
     def having_seen(self, partitions: Rows) -> "Deletes":
         return replace(self, seen=self.seen.including(partitions))
 

@@ -6,6 +6,7 @@ With --between, some rows come back between the deletes.
 Promise: docs/data-sources.md: after a delete, writes are set aside until they have brought as many
   rows as were deleted
 """
+# Open: rows are trained twice.
 # Variants: --between
 
 import sys
