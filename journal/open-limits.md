@@ -28,13 +28,13 @@ The scripts are in tests/bugs/51-stated-limits.
 | With `prefetch=`, a cursor that is read from the source runs ahead, and a restart skips a batch | `prefetch_runs_a_cursor_ahead` |
 | A daily edit under yesterday's name is discarded before a `FilePass` | `daily_edit_before_files_is_discarded` |
 | A packed file that 0.7.0 trained is trained again if it returns unpacked, after another that begins alike | `old_file_that_returns_late_is_trained_again` |
-| Parquet that moves between `key=value` folders by a copy and without `columns=`, or a Delta backfill with a new value in every row, is trained twice | `old_rows_that_look_new_are_trained_twice`, with `--delta` |
+| Parquet that moves between `key=value` folders without `columns=`, or a Delta backfill with a new value in every row, is trained twice | `old_rows_that_look_new_are_trained_twice`, with `--delta` |
 | Text that ends with a whole line gets no rest if its file server's clock is over a day behind | `reset_clock_takes_a_log_between_lines` |
 | After a rollback to the checkpoint of a job that was restored from this one, a list starts again | `rollback_to_a_copys_checkpoint_repeats_batches` |
 | Other `values=` are ignored for a table that began from its module's weights | `other_values_for_a_loaded_table_are_ignored` |
 | While steps are quicker than commits, a row gets too little decay. A lone worker's ended at 0.36, where SGD gives 0.13 | `quick_steps_get_too_little_decay` |
 | `model.zero_grad(set_to_none=False)` does not keep momentum going in an unused layer | `model_zero_grad_stops_momentum` |
-| With no header, `train` misses columns that change places | `train_misses_changes_that_no_value_shows` |
+| With no header, `train` misses columns that are put in or change places | `train_and_predict_guess_without_a_header`, `train_misses_changes_that_no_value_shows` |
 | A nearly full shard passes `memory_mb` if all rows change during a checkpoint: 423 MB for 400 | `full_shard_passes_its_memory` |
 | A GAN's loop with two steps for one batch fails with PyTorch's own error | `gans_loop_fails_with_pytorchs_error` |
 

@@ -7,7 +7,7 @@ no opening. So nothing tied the grown log to the short one.
 
 **Fix.** The hash of the short file is that of the grown one's first bytes. A worker fetches the hashes of the pass's short files,
 and compares each start of a new file with them. The part then leaves those lines out, and an event says so. If the short file was
-half trained, it goes on from the grown one. Lines that were only set aside are not left out. Passes of 0.8.0 have these hashes too.
+half trained, it goes on from the grown one. Only [files that are marked as taken](forgotten_retired_log_hides_untrained_lines.md) count.
 
 | rejected | why |
 |---|---|

@@ -59,6 +59,16 @@ def test_lines_that_were_set_aside_are_not_skipped(cluster, folder, is_retired):
     assert trained(cluster, "p", folder, 500) == list(range(100, 120))
 
 
+def test_lines_that_admit_passed_over_are_not_skipped(cluster, folder):
+    write(folder / "other", -1, 0)
+    for first in 0, 100, 300:
+        write(folder / "log", first, first + 100)
+        trained(cluster, "p", folder, 500)
+    paceline.admit("p", "log", cluster.job)
+    write(folder / "log.1", 100, 300)
+    assert sorted(trained(cluster, "p", folder, 500)) == list(range(100, 400))
+
+
 def test_admit_takes_all_of_a_short_log_that_has_grown_at_its_path(cluster, folder):
     write(folder / "other", -1, 0)
     for end in 100, 110:
@@ -100,30 +110,6 @@ def test_wide_text_that_0_8_0_took_is_known_when_it_has_grown(cluster, folder, m
     put("new", 20, 25)
     assert list(map(len, batches(cluster, "p", folder, 50))) == [5]
     assert "grown (begins as another file" in warnings(cluster)
-
-
-def move(folder, old, new, how=os.rename):
-    (folder / new).mkdir(parents=True, exist_ok=True)
-    how(folder / old / "a.parquet", folder / new / "a.parquet")
-    (folder / old / "a.parquet").unlink(missing_ok=True)
-
-
-@pytest.mark.parametrize(
-    ("old", "new", "how"),
-    [
-        ("state=new", "state=done", os.rename),
-        ("day=1", "archive", os.rename),
-        ("", "day=1", shutil.copy),
-        ("day=1", "day=1/hour=2", shutil.copy),
-    ],
-)
-def test_half_trained_parquet_goes_on_in_another_partition(cluster, folder, old, new, how):
-    write(folder / old / "a.parquet", 0, 30)
-    found = first_batch(cluster, "p", folder, 8)
-    move(folder, old, new, how)
-    assert found + trained(cluster, "p", folder, 8) == list(range(30))
-    assert f"{new}/a.parquet, which is a copy" in events(cluster)
-    assert not warnings(cluster)
 
 
 @pytest.mark.parametrize("link", [shutil.copy, os.link, os.symlink])

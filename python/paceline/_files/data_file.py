@@ -42,7 +42,6 @@ class Summary:
     opening: int = 0
     is_packed: bool = False
     aliases: Sequence[bytes] = ()  # Its hashes in wider partitions.
-    narrower: Sequence[bytes] = ()  # Those without its last keys, from none on.
     ends_in_mid_line: bool = False
 
 

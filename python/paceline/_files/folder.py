@@ -8,13 +8,13 @@ from pathlib import Path
 from paceline._files.data_file import DataFile, Pulse, Unusable, describe
 from paceline._files.failures import Failures
 from paceline._files.finding import DANGLING, Found, find_files
-from paceline._files.formats import PARQUET, TEXT
-from paceline._files.kin import FirstRead, ParquetKin, TextKin
+from paceline._files.formats import TEXT
+from paceline._files.kin import FirstRead, TextKin
 from paceline._files.options import FilePass
 from paceline._files.reading import Hashed, Reader
 from paceline._files.resting import RESTLESS, Rest, is_as_found, refuse_download
 from paceline._files.source import Part, Source, place_in_shuffle
-from paceline._files.survey import Findings, Halted, Survey, encode, fault, shown
+from paceline._files.survey import Findings, Halted, Message, Survey, encode, fault, shown
 
 _STAMPS_A_QUESTION = 4096
 # Small files are claimed together, since each claim takes a round.
@@ -149,7 +149,7 @@ class Folder(Source):
         pending = self._ready()
         read: set[int] = set()
         naps = _Naps(survey)
-        kin = TextKin(survey), ParquetKin(survey, self._files or (), self._reader.has_twin)
+        texts = TextKin(survey)
         if len(pending) > _STAMPS_A_QUESTION:
             survey.tell()  # Or each question would fetch the pass from the archive again.
         while pending:
@@ -169,7 +169,7 @@ class Folder(Source):
             waited_for |= {file.stamp for file, state in states if state == "c"}
             pending[: len(asked)] = [file for file in asked if file.stamp in waited_for]
             if free and (claimed := self._claim(survey, free)):
-                self._read_claimed(survey, claimed, findings.has_former_keys, *kin)
+                self._read_claimed(survey, claimed, findings.has_former_keys, texts)
                 read |= {file.stamp for file in claimed}
                 naps = _Naps(survey)
             elif waited_for:
@@ -199,37 +199,27 @@ class Folder(Source):
         return [wanted[stamp] for stamp in self._tell(survey, wanted=list(wanted), most=count)]
 
     def _read_claimed(
-        self,
-        survey: Survey,
-        files: list[Found],
-        with_former_keys: bool,
-        texts: TextKin,
-        tables: ParquetKin,
+        self, survey: Survey, files: list[Found], with_former_keys: bool, texts: TextKin
     ) -> None:
-        reads: list[FirstRead] = []
+        readings: list[Message] = []
         holding, renewed = [file.stamp for file in files], time.monotonic()
-
-        def report(**news: object) -> None:
-            if self._kind == PARQUET:
-                tables.complete(reads)
-            self._tell(survey, readings=[each.reading for each in reads], **news)
-            reads.clear()
 
         def pulse() -> None:
             nonlocal renewed
             survey.check()
             if time.monotonic() > renewed + _SECONDS_BETWEEN_RENEWALS:
-                report(holding=holding)
+                self._tell(survey, readings=readings, holding=holding)
+                readings.clear()
                 renewed = time.monotonic()
 
         for file in files:
             pulse()
-            reads += list(self._read(file, with_former_keys, texts, pulse))
-        report()
+            readings += list(self._read(file, with_former_keys, texts, pulse))
+        self._tell(survey, readings=readings)
 
     def _read(
         self, file: Found, with_former_keys: bool, texts: TextKin, pulse: Pulse
-    ) -> Iterator[FirstRead]:
+    ) -> Iterator[Message]:
         """Gives its reading, unless it is still being written, or has changed since the look."""
         is_young = self._rest.is_young(file)
         try:
@@ -251,7 +241,7 @@ class Folder(Source):
         else:
             if not is_whole:
                 self._failures.note(file.stamp, is_proved_bad=not read.reading["is_passing"])
-            yield read
+            yield read.reading
 
     def _tell(self, survey: Survey, **news: object) -> list[int]:
         kind = self._kind or survey.findings.kind

@@ -1,15 +1,11 @@
-"""Tells what a file with a new hash has of the files that the pass has taken.
+"""Tells what text with a new hash has of the files that the pass has taken.
 
-Each class completes a Reading, which the job then judges by the rules of docs/data.md.
+It completes a Reading, which the job then judges by the rules of docs/data.md.
 """
 
-import base64
 import hashlib
 import itertools
 import json
-import os
-from collections import defaultdict
-from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -21,7 +17,7 @@ from paceline._files.survey import Message, Survey, encode
 from paceline._files.text import OPENING_BYTES
 from paceline._files.unpacking import open_unpacked
 
-_NO_OPENING = 0
+_SHORT_AND_TAKEN = 1  # The opening that the job gives such text.
 _TELLING_BYTES = 32  # Fewer may well be equal by chance.
 _MOST_STARTS = 8
 _LINES_COMPARED = 256
@@ -52,11 +48,12 @@ class TextKin:
 
     @cached_property
     def _short(self) -> set[bytes]:
-        return self._survey.find_kin([_NO_OPENING]).get(_NO_OPENING, set())
+        return self._survey.find_kin([_SHORT_AND_TAKEN]).get(_SHORT_AND_TAKEN, set())
 
     def complete(self, read: FirstRead, pulse: Pulse) -> None:
         with open_unpacked(read.file.path) as file:
             first, rest = file.readline(), file.read(OPENING_BYTES)
+        read.reading["rest"] = {}
         if self._short:
             self._skip_short_start(read, first, rest)
         origins = self._survey.findings.grown
@@ -106,54 +103,3 @@ def _is_kin_of_wide(path: Path, start: bytes, hashes: set[bytes], pulse: Pulse) 
                 if digest.digest()[:HASH_BYTES] in hashes:
                     return True
     return False
-
-
-class ParquetKin:
-    """Knows a file that has moved to another partition, which gives it another hash.
-
-    `has_twin` tells whether an equal file lies in another partition. Both are then the table's.
-    """
-
-    def __init__(
-        self, survey: Survey, files: Sequence[Found], has_twin: Callable[[Found], bool]
-    ) -> None:
-        self._survey, self._files, self._has_twin = survey, files, has_twin
-
-    def complete(self, reads: Sequence[FirstRead]) -> None:
-        """Gives each the hash that the pass has for it as an alias."""
-        traces = []
-        for read in reads:
-            if read.summary is None:
-                continue
-            if opening := self._opening_of(read.file, read.summary):
-                read.source["opening"] = opening
-                traces.append((read, opening))
-            traces += [(read, int.from_bytes(it[:8], "little")) for it in read.summary.narrower]
-        kin = self._survey.find_kin([trace for _, trace in traces])
-        for read, trace in traces:
-            if trace in kin and (trace == read.source["opening"] or not self._has_twin(read.file)):
-                hashes = base64.b64decode(read.source["hash"])
-                read.source["hash"] = encode(hashes + min(kin[trace]))
-
-    def _opening_of(self, file: Found, summary: Summary) -> int:
-        """A hash of what only a rename keeps. 0 if other paths may have that too, as links do, and
-        the files of a mount that has no inodes."""
-        status = file.status
-        if status.st_nlink != 1 or not status.st_ino or os.path.islink(file.path):
-            return 0
-        others = (it.path for it in self._by_inode[_inode_of(file)] if it.path != file.path)
-        if any(map(os.path.exists, others)):
-            return 0
-        of_bytes = [*summary.narrower, summary.hash][0]
-        return number_of(_inode_of(file) + of_bytes)
-
-    @cached_property
-    def _by_inode(self) -> dict[bytes, list[Found]]:
-        files = defaultdict(list)
-        for file in self._files:
-            files[_inode_of(file)].append(file)
-        return files
-
-
-def _inode_of(file: Found) -> bytes:
-    return b"%d %d %d " % (file.status.st_ino, file.status.st_size, file.status.st_mtime_ns)

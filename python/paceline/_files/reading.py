@@ -180,19 +180,17 @@ class Reader:
         parquet.check(pulse)
         rows = sum(parquet.sizes)
         partitions = [partition, *file.wider_partitions, *self._partition_as_read(file)]
-        above = [dict(list(partition.items())[:count]) for count in range(len(partition))]
-        hashes = _hash_parquet(file.path, [*above, *partitions], pulse)
-        narrower, (own, *aliases) = hashes[: len(above)], hashes[len(above) :]
-        return Summary(own, rows, rows, parquet.piece, aliases=aliases, narrower=narrower), details
+        own, *aliases = _hash_parquet(file.path, partitions, pulse)
+        return Summary(own, rows, rows, parquet.piece, aliases=aliases), details
 
     def _partition_as_read(self, file: Found) -> list[Partition]:
         """Without the keys that `columns` leaves out, so that a move between such folders makes no
         file new. Equal files that lie in two of them at once are both rows of the table."""
-        if not file.unread or self.has_twin(file):
+        if not file.unread or self._has_twin(file):
             return []
         return [{key: value for key, value in file.partition.items() if key not in file.unread}]
 
-    def has_twin(self, file: Found) -> bool:
+    def _has_twin(self, file: Found) -> bool:
         """Whether a file with its size and its ends lies in another partition."""
         twins = self._by_mark.get(self._marks.get(file.stamp, ""), ())
         return any(each.partition != file.partition and each.path.exists() for each in twins)

@@ -4,6 +4,7 @@ b.parquet, a copy of a.parquet, is set aside and deleted. a.parquet is renamed c
 pass sees. Then a copy in `day=1` takes its place. With --control that folder is no partition.
 """
 
+# Open: rows are trained twice, which the contract for files leaves out.
 import shutil
 
 import numpy as np

@@ -1,6 +1,5 @@
-"""Parquet is trained with no columns=, and moves from state=new/ to state=done/ by way of a copy,
-before a loop with columns=["id"] has seen it. It is trained again. So is a file of 0.8.0's that is
-only renamed, since that release noted no inodes.
+"""Parquet is trained with no columns=, which leaves the record that 0.8.0 left with any. It moves
+from state=new/ to state=done/ before a loop with columns=["id"] has seen it, and is trained again.
 
 With --delta, a delete that 0.8.0 saw has left the log before the first loop of this release, which
 trains the backfill. In the control, a loop comes before the move, or before the log is cleaned.
@@ -10,7 +9,6 @@ Promise: docs/data.md (The contract): each row is trained once, however files ar
 # Variants: --delta
 
 import os
-import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -46,8 +44,7 @@ def move(job, control):
     verdict.need(train(None) == 100, "the first loop trains all rows")
     if control:
         train(["id"])
-    shutil.copytree("clicks/state=new", "clicks/state=done")
-    shutil.rmtree("clicks/state=new")
+    os.rename("clicks/state=new", "clicks/state=done")
     return train(["id"])
 
 

@@ -1,6 +1,6 @@
-"""A trained Parquet file is copied from `state=new/` to `state=done/`, and deleted. A pass without
-columns= trains it again. With --delta, one hour of a table is deleted, and appended again with a
-new `run` in every row. That is trained again too.
+"""A trained Parquet file is moved from `state=new/` to `state=done/`. A pass without columns=
+trains it again. With --delta, one hour of a table is deleted, and appended again with a new `run`
+in every row. That is trained again too.
 
 The control has plain folders, or keeps the `run`.
 Promise: docs/data.md (The contract): each row is trained once, however files are moved
@@ -8,7 +8,6 @@ Promise: docs/data.md (The contract): each row is trained once, however files ar
 # Open: wrong answer.
 # Variants: --delta
 
-import shutil
 import sys
 
 import numpy as np
@@ -43,8 +42,7 @@ def main(job, folder, control):
         new.mkdir(), done.mkdir()
         pq.write_table(rows(1), new / "monday.parquet")
         train(paceline.FilePass)
-        shutil.copy(new / "monday.parquet", done)
-        shutil.rmtree(new)
+        (new / "monday.parquet").rename(done / "monday.parquet")
         train(paceline.FilePass)
     wrong = int((paceline.observe(job).read({"seen": range(300)})["seen"] != 1).sum())
     print(f"{wrong} of 300 rows were not trained exactly once")

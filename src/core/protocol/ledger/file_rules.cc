@@ -135,7 +135,8 @@ class Judge {
       return Name(pb::NamedFile::SET_ASIDE, reading, kLooksFormer);
     if (MustHold(reading))
       return Add(pb::NamedFile::SET_ASIDE, reading, kMayBeFormer).set_version(kHeld);
-    reading.has_rest() ? AppendRest(reading) : Append(reading.part());
+    if (reading.has_rest()) known.NoteTakenText(file);
+    reading.rest().after().empty() ? Append(reading.part()) : AppendRest(reading);
   }
 
   void AppendRest(const pb::Reading& reading) {

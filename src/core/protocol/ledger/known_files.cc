@@ -10,6 +10,8 @@ namespace {
 
 enum Word : uint8_t { kPath, kStamp, kFirstHalf, kSecondHalf, kOpening, kWords };
 
+constexpr uint64_t kShortAndTaken = 1;
+
 // Little-endian. A hash that is too short has zeros for the rest.
 uint64_t HalfOf(std::string_view hash, size_t half) {
   uint64_t word = 0;
@@ -94,6 +96,13 @@ bool KnownFiles::Note(const pb::Source& file) {
   return is_new;
 }
 
+void KnownFiles::NoteTakenText(const pb::Source& file) {
+  if (file.opening() != 0) return;
+  for (const int entry : by_hash_.at(HalfOf(file.hash(), 0))) {
+    if (HashAt(entry) == file.hash()) words_[entry + kOpening] = kShortAndTaken;
+  }
+}
+
 void KnownFiles::Add(uint64_t path, uint64_t stamp, std::string_view hash, uint64_t opening) {
   for (const uint64_t word : {path, stamp, HalfOf(hash, 0), HalfOf(hash, 1), opening}) {
     words_.Add(word);
@@ -141,11 +150,9 @@ void FindKin(const pb::FileRecord& record, const google::protobuf::RepeatedField
   }
   std::map<uint64_t, std::string> hashes;
   for (int entry = 0; entry + kWords <= record.known_size(); entry += kWords) {
-    const uint64_t key = record.known(entry + kFirstHalf);
-    for (const uint64_t trace : {key, record.known(entry + kOpening)}) {
-      if (asked.contains(trace) && !aside.contains(key))
-        hashes[trace] += HashIn(record.known(), entry);
-    }
+    const uint64_t trace = record.known(entry + kOpening);
+    if (asked.contains(trace) && !aside.contains(record.known(entry + kFirstHalf)))
+      hashes[trace] += HashIn(record.known(), entry);
   }
   for (auto& [trace, found] : hashes) {
     pb::Findings::Kin& kin = *findings.add_kin();
