@@ -1,4 +1,4 @@
-"""A model's data had no header, and `predict` scores the header f1,f2, so each score is a line late.
+"""A model's data had no header, and `predict` scores the header f1,f2. Each score is a line late.
 The control has no header.
 
 Promise: docs/training.md: a file that could be read in two ways stops the run
