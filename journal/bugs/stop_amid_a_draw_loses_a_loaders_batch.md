@@ -1,6 +1,6 @@
 # A stop amid a draw loses a loader's batch
 
-**Open.** It is what remains of [a find](stop_loses_a_batch_of_a_loader_that_goes_on.md) by an independent test of the core.
+**Open.** It is another case of [a find](stop_loses_a_batch_of_a_loader_that_goes_on.md) by an independent test of the core.
 
 **Cause.** Another worker's stop can come during the draw, or during the wait for the step. The batch is kept only for the same iterator.
 

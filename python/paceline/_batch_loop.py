@@ -17,7 +17,6 @@ class BatchLoop(Loop[Any]):
         steps: Steps,
         batches: Iterable[Any],
         accounts: LeftAccounts,
-        is_stopped: Callable[[], bool],
         micro_batches: int | None,
         prefetch: Callable[[Any], None] | None,
         timeout: float | None,
@@ -25,7 +24,6 @@ class BatchLoop(Loop[Any]):
         super().__init__(steps, micro_batches, timeout)
         self._batches, self._source, self._prefetch = batches, iter(batches), prefetch
         self._accounts, self._account = accounts, accounts.open(batches, self._source)
-        self._is_stopped = is_stopped
         self._account.source_has_position = self._source is batches or not _keeps_its_order(batches)
         self._account.looks_ahead = prefetch is not None
         holds = isinstance(batches, list | tuple) or hasattr(batches, "__array__")
@@ -97,8 +95,8 @@ class BatchLoop(Loop[Any]):
 
     def _begin(self) -> Step:
         self._follow_rollback()
-        # The next loop may have another iterator, so it draws no batch that it cannot train.
-        while not (self._is_stopped() or self._has_batch()):
+        # It draws even after a stop, since a loader may begin again only once it has run out.
+        while not self._has_batch():
             if not self._account.oldest_step():
                 self.close()
                 self._accounts.close(self._account)

@@ -258,9 +258,7 @@ class Worker:
             feed = LoaderFeed(batches, role, per_step, ahead, self._ended_passes)
         else:
             steps = Steps(partial(begin, "worker_next_redoable"))
-            return BatchLoop(
-                steps, batches, self._accounts, lambda: self.stopped, micro_batches, fetch, timeout
-            )
+            return BatchLoop(steps, batches, self._accounts, micro_batches, fetch, timeout)
         return PassLoop(feed, begin_in_pass, micro_batches, fetch, timeout)
 
     @contextlib.contextmanager
@@ -370,6 +368,7 @@ class Worker:
         """The cursor of this name's last saved step, also after a restart.
 
         It waits for the steps with a cursor that are on their way, within their loop's timeout.
+        In lockstep with other workers, it goes on without them after 2 s.
         """
         return self._bookmark.read()
 

@@ -1,10 +1,9 @@
 """Each stop_job() loses one batch of a loader whose __iter__ goes on from its own position.
 
-Promise (CHANGELOG, 0.9.0): "A loop over your own batches loses none to `break`, a stop, Ctrl-C or
-`prefetch=`". With prefetch=, this very loader is refused for the same loss.
+A `break` loses none. With prefetch=, this very loader is refused for the same loss.
 Kind: lost data, in silence, with no fault. The cursor passes the batch too.
 
-Cause: the loop drew the next batch before it learnt of the stop. The loader is no iterator,
+Cause: the loop draws the next batch before it learns of the stop. The loader is no iterator,
 so LeftAccounts.open gives its next loop a new account, and _require_none_drawn_early returns at
 once unless the last loop had prefetch=.
 
@@ -12,6 +11,7 @@ once unless the last loop had prefetch=.
 --control leaves each loop by `break`.
 """
 
+# Open: nothing tells a loader that goes on from one that begins again.
 # Variants: --islice
 
 import sys
