@@ -7,4 +7,4 @@
 **Fix.** `certs` renews what the folder can sign, and says what it leaves. It refuses only if that is nothing. Only the ties of authorities in use count.
 A second new secret also overwrote the files that the first had kept, so those are now numbered.
 
-**Test.** The script of this name, with its variants.
+**Test.** The script of this name, with its variants, and `TlsTest.EveryReplacedAuthorityIsKeptAndItsKeyStaysPrivate`.

@@ -164,6 +164,22 @@ TEST_F(Weighing, ALockstepRoundIsAWholeClockWhateverTheFleetWas) {
   EXPECT_EQ(Weigh().clock_examples, 10);
 }
 
+TEST_F(Weighing, InAnOldLogAStepNamesItsFleet) {
+  rules_ = kRulesWithTurns - 1;
+  Begin(3, {"slow"});
+  Push("slow", 10, {}).set_fleet(8);
+  const RoundScale scale = Weigh();
+  EXPECT_EQ(scale.clock_examples, 80);
+  EXPECT_EQ(scale.share, 0.125);
+}
+
+TEST_F(Weighing, InAnOldLogALockstepRoundIsAWholeClockWhateverFleetItsStepNames) {
+  rules_ = kRulesWithTurns - 1;
+  Begin(kLockstep, {"a"});
+  Push("a", 10, {}).set_fleet(8);
+  EXPECT_EQ(Weigh().clock_examples, 10);
+}
+
 TEST_F(Weighing, AWorkerThatIdlesCountsForTheStartTimeoutAndAgainOnceItPushes) {
   Begin(kAsync, {"a", "idle"});
   const auto share_after_a_second = [&] {

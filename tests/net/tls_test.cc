@@ -6,6 +6,7 @@
 
 #include <array>
 #include <cstdlib>
+#include <map>
 #include <thread>
 
 #include "net/test_process.h"
@@ -84,6 +85,24 @@ TEST_F(TlsTest, TheIssuerIsTheAuthorityWhoseKeyIsThere) {
   EXPECT_EQ(X509_check_issued(ReadCertificate(foreign.ca).get(),
                               ReadCertificate(files_.certificate).get()),
             X509_V_OK);
+}
+
+TEST_F(TlsTest, EveryReplacedAuthorityIsKeptAndItsKeyStaysPrivate) {
+  const auto key = [&](const std::string& suffix) { return folder_.path() / ("ca.key" + suffix); };
+  const auto authority = [&](const std::string& suffix) {
+    return ReadFile(folder_.path() / ("ca.pem" + suffix)) + ReadFile(key(suffix));
+  };
+  std::map<std::string, std::string> kept;
+  for (const char* suffix : {".former", ".former-2", ".former-3"}) {
+    kept[suffix] = authority("");
+    Authority(folder_.path()).Replace();
+  }
+  using std::filesystem::perms;
+  for (const auto& [suffix, files] : kept) {
+    EXPECT_EQ(authority(suffix), files);
+    EXPECT_NE(authority(""), files);
+    EXPECT_EQ(status(key(suffix)).permissions(), perms::owner_read | perms::owner_write);
+  }
 }
 
 TEST_F(TlsTest, NamesItsOwnExpiredCertificate) {
