@@ -1,6 +1,7 @@
 """The points at which a fault can strike a worker, and the faults."""
 
 import os
+import re
 import signal
 import time
 
@@ -22,6 +23,17 @@ def least_points(program):
     edits = {None: 0, "both": 2}.get(program.edit, 1)
     epochs = 2 if program.stop else EPOCHS
     return 4 + epochs * (in_loop + 6 + 4 * program.in_epochs) + 2 * 6 * edits
+
+
+def note_closing(launch, name):
+    """It comes before close(), so the job cannot know of an end that has no note."""
+    (launch.folder / f"closing-{launch.epochs[0]}-{launch.seed}").write_text(name)
+
+
+def _names_ended_ranks(refusal, launch):
+    named = re.search(r"workers that have ended \((.+?)\), and", str(refusal))
+    ended = {path.read_text() for path in launch.folder.glob(f"closing-{launch.epochs[0]}-*")}
+    return named is not None and set(named[1].split(", ")) <= ended
 
 
 class Points:
@@ -71,7 +83,7 @@ class Points:
             try:
                 paceline.restore(launch.folder / "saved", launch.job, replace=True)
             except paceline.InvalidArgument as refusal:  # Nobody starts an ended rank again.
-                if self._program.is_shared or "have ended" not in str(refusal):
+                if self._program.is_shared or not _names_ended_ranks(refusal, launch):
                     raise
         elif fault == "late":  # The fleet starts the last worker when it sees the strike.
             while not (launch.folder / "joined").exists():

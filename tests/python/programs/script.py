@@ -9,6 +9,7 @@ from tqdm import tqdm
 import paceline
 import paceline.torch as pt
 from programs import model as shared
+from programs.faults import note_closing
 from programs.program import BATCH, ITEMS
 
 WARM_SEED = 12345
@@ -60,6 +61,7 @@ class Script:
                 optimizer.stop_job()
         self.point("end")
         result = shared.weights_of(self.model), state["losses"]
+        note_closing(self.launch, self.worker.name)
         self.worker.close()
         return result
 
