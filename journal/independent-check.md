@@ -39,7 +39,8 @@ Rules are functions in `judge.py`, and episodes are methods in `faults.py`.
 | P4: one boundary, which nobody had begun; reads report their mode | `modes_change_at_their_boundary`, `boundaries_lie_ahead`, `reads_report_their_mode`, with a switch every second or so |
 | `lr` takes effect at such a boundary, on every shard | `rates_change_at_their_boundary`, as often |
 | Optimizer state survives with the weights; replicas compute the same bits | `optimizers_keep_their_state` |
-| Rows expire after `expire_after` clocks, on all shards at once, also in checkpoints | `rows_expire_on_time` |
+| Rows expire after `expire_after` clocks, on all shards at once, also in checkpoints | `rows_expire_on_time`; in async also `rows_age_behind_a_still_front` |
+| A stop is refused only under an earlier one, after which others have trained | `only_late_stops_are_refused` |
 | `status` reports a committed minimum, and counts each example once | `status_tells_the_truth` |
 | The first step waits for `min_workers` | `the_first_step_waits_for_min_workers` |
 | P5: nothing is acknowledged without a shard's or etcd's majority | `stalls_acknowledge_nothing` |

@@ -32,6 +32,7 @@ class Step:
     pushed_at: float
     push: dict = field(repr=False)
     was_paused: bool
+    cursor: str = ""  # As it must be saved.
     ticket: str = "pending"
     settled_at: float = inf
 
@@ -90,6 +91,7 @@ class History:
             elif kind in ("saved", "dropped"):
                 step = self.steps[event["step"]]
                 step.ticket, step.settled_at = kind, min(step.settled_at, event["at"])
+        self.note_cursors()
         # By how many seconds the times of two machines may disagree.
         self.skew = max((event["seconds"] for event in self.events["skew"]), default=0)
         self.applied = self.steps_in(self.events["final"][0]) if self.events["final"] else []
@@ -101,6 +103,18 @@ class History:
             Lane([step for step in self.applied if step.lane == lane])
             for lane in range(marks.LANES)
         ]
+
+    def note_cursors(self):
+        """A batch that a Python loop hands out again keeps the cursor that it had at first."""
+        starts = (it for it in self.events["start"] if it["style"] == "batches" and it["in_python"])
+        firsts = {start["life"]: {} for start in starts}
+        for event in self.all:
+            in_loop = firsts.get(event["by"], {})
+            if event["event"] == "stop_cleared":
+                in_loop.clear()
+            elif event["event"] == "push":
+                cursor = in_loop.setdefault(tuple(event["items"]), event["cursor"])
+                self.steps[event["step"]].cursor = cursor
 
     def steps_in(self, state):
         held = {step for step, _ in state["fates"]}

@@ -65,7 +65,7 @@ def states(history):
 
 
 def last_cursor(steps, lane):
-    return next((step.push["cursor"] for step in reversed(steps) if step.lane == lane), "")
+    return next((step.cursor for step in reversed(steps) if step.lane == lane), "")
 
 
 def items_by_stream(steps):
@@ -432,6 +432,52 @@ def rows_expire_on_time(history):
             allowed += [None] if most > marks.EXPIRE_AFTER else []
             if kept.get(step.id) not in allowed:
                 yield f"{name(state)}, at clock {max(by_clock)}: {step} left {kept.get(step.id)}"
+
+
+@rule
+def rows_age_behind_a_still_front(history):
+    """In async each of a laggard's steps is a clock, except two windows of them after each join."""
+    for event in history.events["lagged"]:
+        kept, spared = dict(event["kept"]), 2 * WINDOW * event["rejoins"]
+        for age in range(event["steps"]):
+            allowed = [[1]] if age - spared <= marks.EXPIRE_AFTER else []
+            allowed += [None] if age > marks.EXPIRE_AFTER else []
+            if (left := kept.get(event["steps"] - age)) not in allowed:
+                yield f"{name(event)}: the row from {age} steps ago is {left}"
+
+
+def last_unstopped(history, life, before):
+    """The stop that a life is under came after any step that it saw saved, and then began another.
+
+    Only its first may be an older one that was extended to it.
+    """
+
+    def times(kind):
+        return [it["at"] for it in history.events[kind] if it["by"] == life and it["at"] < before]
+
+    if not times("stop_cleared"):
+        return -inf
+    began = max(times("begin"), default=-inf)
+    own = (step for step in history.applied if step.life == life)
+    return max((step.pushed_at for step in own if step.settled_at < began), default=-inf)
+
+
+@rule
+def only_late_stops_are_refused(history):
+    """Its worker is under a stop, which another has cleared before it pushed a saved step."""
+    pushes = [step.push for step in history.applied]
+    pushes += history.tallies_in(history.events["final"][0])
+    for refusal in history.events["stop_refused"]:
+        since = last_unstopped(history, refusal["by"], refusal["at"]) - history.skew
+        cleared = {}
+        for event in history.events["stop_cleared"]:
+            if event["by"] != refusal["by"] and (event["at"] > since or event["stray"]):
+                cleared.setdefault(event["by"], event["at"])
+        until = refusal["at"] + history.skew
+        if not refusal["stopped"]:
+            yield f"{name(refusal)}, which was under no stop"
+        elif not any(cleared.get(push["by"], inf) <= push["at"] <= until for push in pushes):
+            yield f"{name(refusal)}, though nobody had trained again"
 
 
 @rule

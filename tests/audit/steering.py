@@ -47,6 +47,14 @@ def contents(tensors):
     }
 
 
+def leave_rows(worker, numbers):
+    """Each step has a round of its own."""
+    for step, number in worker.steps(numbers, timeout=PATIENCE):
+        with suppress(paceline.StepDropped):  # It comes again.
+            rows = marks.cells([number])[0], np.ones(marks.CELLS)
+            step.push({"trail": rows}).wait(timeout=PATIENCE)
+
+
 class Steering:
     def __init__(self, job, out, record, seed, checkpoint_every, modes=MODES):
         self.changes = {
@@ -217,6 +225,7 @@ class Steering:
                 with paceline.connect(job.folder, f"w{lane}", timeout=PATIENCE) as worker:
                     self.record("resumed", lane=lane, cursor=(worker.cursor or b"").decode())
             self.finish_pass(job)
+            self.lag_behind_a_still_front(job)
         finally:
             job.run("down")
 
@@ -231,3 +240,21 @@ class Steering:
                 items += batch.tolist()
                 step.push().wait(timeout=PATIENCE)
         self.record("finished", stream=stream, clocks=clocks, items=items)
+
+    def lag_behind_a_still_front(self, job):
+        """In async, one worker runs ahead and leaves. Each step of the other leaves a new row."""
+        job.run("mode", "async")
+        with paceline.connect(job.folder, "laggard", timeout=PATIENCE) as laggard:
+            laggard.sparse("trail", 1, expire_after=marks.EXPIRE_AFTER, timeout=PATIENCE)
+            for step in laggard.steps(timeout=PATIENCE):
+                with suppress(paceline.StepDropped):
+                    step.push().wait(timeout=PATIENCE)
+                if step.bound is None:
+                    break
+            with paceline.connect(job.folder, "front", timeout=PATIENCE) as front:
+                leave_rows(front, [0] * 3 * marks.EXPIRE_AFTER)
+            steps = range(1, 2 * marks.EXPIRE_AFTER + 1)
+            leave_rows(laggard, steps)
+        read = paceline.observe(job.folder).read({"trail": marks.cells(steps)}, timeout=PATIENCE)
+        kept, rejoins = marks.fates(steps, read["trail"]), job.run("events").count("laggard rejoin")
+        self.record("lagged", steps=len(steps), kept=kept, rejoins=rejoins)

@@ -16,6 +16,7 @@ MEETING_SECONDS = 1.5
 
 class Wanderer(Client):
     met = 0  # Meetings are numbered by the time, so that a new process knows the next.
+    has_stray_stop = False  # It timed out under another, so it may be cleared before it comes.
 
     def loop(self):
         self.tallies = self.patiently(self.worker.sparse, "tallies", 1)
@@ -24,6 +25,8 @@ class Wanderer(Client):
                 yield from super().loop()
             self.wander()
             self.worker.clear_stop()
+            self.record("stop_cleared", stray=self.has_stray_stop)
+            self.has_stray_stop = False
 
     def take_step(self, step, stream, parts):
         self.record("begin", clock=step.clock, bound=step.bound)
@@ -89,6 +92,9 @@ class Wanderer(Client):
         except paceline.InvalidArgument as error:
             if "earlier stop" not in str(error):
                 raise
+            self.record("stop_refused", stopped=self.worker.stopped)
+        except paceline.Unavailable:
+            self.has_stray_stop = self.worker.stopped
 
     def prefetch(self):
         # The judge takes the reads of even lanes for a shard's own rows, unmended.
