@@ -1,0 +1,52 @@
+"""A script over its own batches resumes at the epoch that its own checkpoint names. The job has
+been rolled back to before that. The undone epochs are never trained again, and nothing says so.
+
+A refusal would do too. With --control there is no rollback.
+Kind: lost data
+Needs: an ordinary fault
+Promise: docs/pytorch.md: "Start the script again, and it goes on at the checkpoint"
+Cause: an optimizer's state_dict() names only finished passes, and these batches are in none.
+"""
+
+# Open: lost data.
+import torch
+
+import paceline
+import paceline.torch as pt
+
+import verdict
+
+EPOCHS = 4
+
+
+def launch(job, file, epochs):
+    model, first = torch.nn.ParameterList([torch.zeros(EPOCHS)]), 0
+    with paceline.connect(job, "trainer") as worker:
+        optimizer = pt.Optimizer(torch.optim.SGD(model, lr=1), model, worker)
+        if file.exists():
+            first, state = torch.load(file)
+            optimizer.load_state_dict(state)
+        for epoch in range(first, epochs):
+            for item in optimizer.steps([epoch]):
+                (-model[0][item]).backward()
+                optimizer.step()
+            torch.save((epoch + 1, optimizer.state_dict()), file)
+
+
+def main(job, scratch, control):
+    launch(job, scratch / "own.pt", 1)
+    paceline.checkpoint(scratch / "saved", job)
+    launch(job, scratch / "own.pt", 3)
+    if not control:
+        paceline.restore(scratch / "saved", job, replace=True)
+    try:
+        launch(job, scratch / "own.pt", EPOCHS)
+    except paceline.RolledBack as error:
+        print("refused:", error)
+        return control
+    counts = paceline.observe(job).read({"0": None})["0"].tolist()
+    print("times that each epoch was trained:", counts)
+    return 0 in counts
+
+
+verdict.conclude(verdict.on_patient_cluster, main)
