@@ -1,0 +1,9 @@
+# A table that is made again forgets the operator's rate
+
+**Found by** its authors, who had noted it as a limit. It trained at 1, and the script's other table at the operator's 0.25.
+
+**Cause.** That rate is a part of each table's record, and goes with it.
+
+**Open.** No fix has been tried. The job would have to store rates for tables that it does not have.
+
+**Test.** `tests/bugs/41-rates/table_made_again_forgets_the_operators_rate.py`.
