@@ -1,19 +1,15 @@
 """A daily script pretrains once in epochs("pretrain"), makes editing("reset the head") once, and
 then trains today's pass. From the second day on it is refused for good, though its edit is not at
-its top.
-With --repeatable, it pretrains on a plain pass and the edit is repeatable. 0.8.0 runs both rightly.
+its top. 0.8.0 runs it rightly.
 
-The control pretrains on a plain pass, and names the edit.
+The control pretrains on a plain pass.
 Promise: a script that follows 0.8.0's manual keeps working. The upgrade step is only for a named
 edit at a script's top.
-Cause: "end of epochs NAME" counts as a place that is not unique. And Editor._between_loops() gives
-Sequels an objection even at a unique place, so any other next loop than yesterday's is refused.
+Cause: "end of epochs NAME" counts as a place that is not unique.
 Kind: needless error
 """
-# Variants: --repeatable
 
 import contextlib
-import sys
 
 import torch
 
@@ -38,13 +34,12 @@ def train(weight, optimizer, name):
 
 
 def main(job, scratch, control):
-    repeats = "--repeatable" in sys.argv and not control
     for day in 0, 1, 1:  # The second try is refused too.
         try:
             with launch(job) as (weight, optimizer):
-                for epoch in range(1) if control or repeats else optimizer.epochs("pretrain", 1):
+                for epoch in range(1) if control else optimizer.epochs("pretrain", 1):
                     train(weight, optimizer, f"pretrain {epoch}")
-                with optimizer.editing(None if repeats else "reset the head", repeatable=repeats):
+                with optimizer.editing("reset the head"):
                     weight.data.clamp_(max=10)
                 train(weight, optimizer, f"day {day}")
                 got = weight.item()

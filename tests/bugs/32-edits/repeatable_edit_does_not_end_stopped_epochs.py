@@ -10,6 +10,7 @@ for good", and "At each epoch's end and each edit, the job saves `state`"
 Cause: Course.editing() gives neither before_change nor the epochs to Editor.repeatable().
 Kind: wrong answer
 """
+# Open: a fix lost other ranks' state, and the rest of a run that an error had left.
 # Variants: --state
 
 import contextlib

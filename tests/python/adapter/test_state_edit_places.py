@@ -257,28 +257,63 @@ def run_epochs(made, name, count, last=None):
             break
 
 
-@pytest.mark.parametrize("has_decay", [False, True])
-def test_each_day_has_its_edits_after_finished_epochs_once(job, has_decay):
-    for day in range(2):
-        for crash_at in 2, None, None:
-            with launch(job, name="w") as made:
-                run_epochs(made, "pretrain", 1)
-                reset(*made)
-                if has_decay:
-                    with made[1].editing(f"decay {day}"):
-                        made[0].steps.data.mul_(0.5)
-                train(*made, items(f"day {day}"), crash_at)
-        assert in_job(job, "steps") == [56 if has_decay else 106]
+def test_a_restart_in_the_pass_after_finished_epochs_does_not_repeat_the_edit(job):
+    for crash_at in 2, None, None:
+        with launch(job, name="w") as made:
+            run_epochs(made, "pretrain", 1)
+            reset(*made)
+            train(*made, items("tune"), crash_at)
+    assert in_job(job, "steps") == [106]
 
 
-def test_two_ranks_make_a_days_edit_after_finished_epochs_once(job):
-    for day in range(2):
+@pytest.mark.parametrize("then", ["pass", "scoring", "decay", "own", "files"])
+def test_an_edit_after_finished_epochs_that_may_be_a_new_days_is_refused(job, tmp_path, then):
+    (folder := tmp_path / "logs").mkdir()
 
-        def script(model, optimizer, rank, day=day):
+    def run(day, name=None):
+        (folder / f"{day}.txt").write_text(f"{day}\n" * 6)
+        data = {"own": [[0]] * 6, "files": paceline.FilePass("logs", folder, batch=1)}
+        with launch(job, name="w") as (model, optimizer):
             run_epochs((model, optimizer), "pretrain", 1)
-            reset(model, optimizer)
-            train(model, optimizer, items(f"day {day}"))
+            with optimizer.editing(name, repeatable=name is None):
+                model.steps.data.fill_(100 * (day + 1))
+            if then == "decay":
+                with optimizer.editing(f"decay {day}"):
+                    model.steps.data.sub_(1)
+            for _ in optimizer.steps([[0]]) if then == "scoring" else ():
+                optimizer.skip()
+            for _ in optimizer.steps(data.get(then, items(f"day {day}"))):
+                model([0]).backward()
+                optimizer.step()
 
+    run(0)
+    with pytest.raises(paceline.InvalidArgument, match="with the day in the name"):
+        run(1)
+    assert in_job(job, "steps") == [106 - (then == "decay")]
+    run(1, "reset 1")
+    assert in_job(job, "steps") == [206 - (then == "decay")]
+
+
+def test_a_worker_joins_own_batches_after_an_edit_whose_maker_is_there(job):
+    def run(made):
+        run_epochs(made, "pretrain", 1)
+        reset(*made)
+        train(*made, [[0]] * 2)
+
+    with paceline.connect(job) as first:
+        run(wrap(Tally(), first))
+        with first.paused(), launch(job) as late:
+            run(late)
+    assert in_job(job, "steps") == [104]
+
+
+def test_two_ranks_make_an_edit_after_finished_epochs_once(job):
+    def script(model, optimizer, rank):
+        run_epochs((model, optimizer), "pretrain", 1)
+        reset(model, optimizer)
+        train(model, optimizer, items("tune"))
+
+    for _ in range(2):
         on_ranks(job, script)
         assert in_job(job, "steps") == [106]
 

@@ -16,7 +16,7 @@ from paceline.torch.state.progress import Data, Progress
 from paceline.torch.state.records import LAST_EDIT, Records
 from paceline.torch.state.repeatable import RepeatableEdit
 from paceline.torch.state.rollbacks import Rollbacks
-from paceline.torch.state.sequels import Result, Sequels
+from paceline.torch.state.sequels import RERUN_OR_NEW_DAY, Sequels
 from paceline.torch.state.start import Start
 
 _REPEATABLE = "editing(repeatable=True)"
@@ -49,10 +49,11 @@ class Editor:
     def count_from(self, loop: Data | None) -> None:
         """As that loop begins, or with None as an epoch begins or the epochs end."""
         self._unended, self._named, self._repeated = loop, None, 0
+        self.sequels.note_loop(loop)
 
     def before_training(self) -> None:
         if self._unended is not None and self._progress.epoch is None:
-            self.sequels.reruns.before_training(self._unended)
+            self.sequels.before_training(self._unended)
 
     def end_loop(self) -> None:
         if (loop := self._unended) is not None and self._progress.epoch is None:
@@ -81,8 +82,8 @@ class Editor:
             if is_made:
                 self.sequels.reruns.require_in_time(edit.record, _used_before(name))
             else:
+                self.sequels.before_new_edit()
                 self._meet_for(edit, epochs)
-                self.sequels.make_up()
             # No sooner: a rank that is parked before it waits for the others is not called back.
             stack.enter_context(self._records.worker.paused())
             self._start.require_own()
@@ -115,16 +116,12 @@ class Editor:
             self._pass_edit()
 
     @contextmanager
-    def repeatable(
-        self, epochs: Epochs | None, before_change: Callable[[], None]
-    ) -> Iterator[bool]:
+    def repeatable(self) -> Iterator[bool]:
         """Yields whether the job has gone on from the edit, which is then discarded."""
         mirror, records, is_in_batch = self._mirror, self._records, self._mirror.has_open_step
         timeout = mirror.timeout if is_in_batch else None
         with records.within(timeout), mirror.within(timeout):
-            yield from (
-                self._in_batch() if is_in_batch else self._between_loops(epochs, before_change)
-            )
+            yield from self._in_batch() if is_in_batch else self._between_loops()
 
     def _in_batch(self) -> Iterator[bool]:
         mirror = self._mirror
@@ -138,19 +135,14 @@ class Editor:
                 RepeatableEdit(self._records, mirror, is_alone=lambda: False).write()
             self._hear_of_edits()
 
-    def _between_loops(
-        self, epochs: Epochs | None, before_change: Callable[[], None]
-    ) -> Iterator[bool]:
+    def _between_loops(self) -> Iterator[bool]:
         mirror, records, gap = self._mirror, self._records, self._progress.gap()
         self._rollbacks.follow()
         mirror.require_unchanged()
         place = EditPlace(records, self.sequels, gap, self._named, self._repeated)
         # A loop that was left or stopped may yet go on, and then this was not its end.
         has_place = not (self._progress.is_open or self._is_cut_short())
-        discarded = None
         with mirror.aside():
-            if has_place and epochs is not None:
-                epochs.enter_repeatable_edit(self._meeting.place, pin_of(mirror))
             is_done = has_place and place.pin(mirror)
             if not has_place:
                 mirror.show_newest()
@@ -158,40 +150,24 @@ class Editor:
                 yield is_done
                 mirror.require_same_tensors()
                 if not is_done:
-                    before_change()
-                    self._result(place, has_place).write()
-                elif gap.is_unique and epochs is None:
-                    discarded = self._for_later(self._result(place, has_place))
+                    edit = RepeatableEdit(records, mirror, lambda: not place.is_made())
+                    if not edit.write():
+                        raise records.rolled_back("the weights that this edit began from")
+                    place.note(pin_of(mirror), edit.has_written, has_place)
+                    if has_place or edit.has_written:
+                        writes = place.writes()
+                        self._rollbacks.note_finished(_REPEATABLE, lambda: place.writes() >= writes)
             self._hear_of_edits()
         if has_place:
             self._repeated += 1
-            if self._progress.epoch is None:
+            if gap.former:
+                is_in_doubt = is_done and bool(records.get_each([gap.record, gap.former_record]))
+                self.sequels.note_edit_after_epochs(place.record, is_in_doubt)
+            elif self._progress.epoch is None:
                 objection = _passed_over(gap) if is_done else None
-                self.sequels.note_edit(place.record, objection, not gap.is_unique, discarded)
+                self.sequels.note_edit(place.record, objection, is_daily=not gap.is_unique)
         if not self._progress.is_open:
             self._pass_edit()
-
-    def _result(self, place: EditPlace, has_place: bool) -> Result:
-        records, pin = self._records, pin_of(self._mirror)
-        edit = RepeatableEdit(records, self._mirror, lambda: not place.is_made())
-
-        def write() -> None:
-            if not edit.write():
-                raise records.rolled_back("the weights that this edit began from")
-            place.note(pin, edit.has_written, has_place)
-            if has_place or edit.has_written:
-                writes = place.writes()
-                self._rollbacks.note_finished(_REPEATABLE, lambda: place.writes() >= writes)
-
-        return Result(edit.tables, write)
-
-    def _for_later(self, result: Result) -> Result:
-        def write() -> None:
-            result.write()
-            self._mirror.show_newest()
-            self._hear_of_edits()
-
-        return result._replace(write=write)
 
     @contextmanager
     def _block(self) -> Iterator[None]:
@@ -258,10 +234,10 @@ def _used_before(name: str) -> str:
 
 
 def _passed_over(gap: Gap) -> str:
-    advice = (
-        "Write editing(name)" if gap.is_unique else "Run this script again to make it, or name it"
-    )
+    if gap.is_unique:
+        return RERUN_OR_NEW_DAY
     return (
         f"the job has discarded this script's {_REPEATABLE} as a restart's, but the script that "
-        f"made an edit at that place went on with another loop. {advice}"
+        "made an edit at that place went on with another loop. Run this script again to make it, "
+        "or name it"
     )

@@ -13,9 +13,8 @@ from paceline.torch.model.encoding import encode
 from paceline.torch.state import upgrade
 from paceline.torch.state.attendance import Attendance, Needs
 from paceline.torch.state.own_loops import OwnLoops
-from paceline.torch.state.place import Place
 from paceline.torch.state.proposal import Proposal
-from paceline.torch.state.records import LAST_EDIT, Entries, Records
+from paceline.torch.state.records import Entries, Records
 from paceline.torch.state.script_state import IS_OBJECT, RATES, STATE, ScriptState
 
 _JUDGED = "judged"  # An entry that a worker adds if it may have validated for all.
@@ -252,17 +251,6 @@ class Epochs:
     def propose_for_edit(self) -> None:
         self.own_loops.note_edit()
         self._propose(self._for_edit(), {})
-
-    def enter_repeatable_edit(self, place: Place, version: Reader) -> None:
-        """Saves the state as begin_loop() does."""
-        records = self._records
-        record = f"changes before repeatable edit {place.loops}.{place.edits} of {self._record}"
-        proposal = Proposal(records, record, self.label)
-        saved, mark = proposal.entries_in(version), str(records.get(LAST_EDIT, version)).encode()
-        if _JUDGED not in saved and not records.worker.stopped:
-            self._propose(proposal, {} if self._rank else {_JUDGED: mark})
-        elif saved.pop(_JUDGED, mark) != mark:  # This script has judged edited weights.
-            self._state.load(self._state.agreed | saved)
 
     def skip_loops(self, count: int) -> None:
         self._loops += count

@@ -23,7 +23,7 @@ class PendingWeights:
     def __init__(self, change: Change, pin: Pin) -> None:
         self.table, self._change, self._version = change.table, change, pin.version
         self._keys = np.array([0] if change.keys is None else change.keys).astype(np.int64)
-        self._wanted = change.values.reshape(len(self._keys), -1).copy()  # The model may move on.
+        self._wanted = change.values.reshape(len(self._keys), -1)
         self._now = self._read(pin)
         self._without_steps = self._now.copy()
         self._is_due, self._added = self._wanted != self._now, self._wanted - self._now

@@ -23,7 +23,7 @@ class RepeatableEdit:
         self._pin = self._newest = pin = pin_of(mirror)
         self._weights = [PendingWeights(it, pin) for it in weights_in(mirror.changes())]
         self._entries = [PendingEntry(*it, pin) for it in mirror.changed_entries().items()]
-        self.tables, self.has_written = {it.table for it in self._weights}, False
+        self.has_written = False
 
     def write(self) -> bool:
         """False if the weights that the block began from have been rolled back or replaced."""
