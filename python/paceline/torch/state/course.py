@@ -46,7 +46,6 @@ class _Ending(NamedTuple):
 
     place: EpochsEnd
     write: Callable[[], object]
-    is_cut_short: bool  # By a stop or amid a loop, as at a preemption.
 
 
 _latest: "weakref.WeakKeyDictionary[nn.Module, _Earlier]" = weakref.WeakKeyDictionary()
@@ -224,14 +223,13 @@ class Course:
         if self._epochs is not None and self._progress.is_resumable:
             self._epochs.require_as_at_loop()
 
-    def before_change(self, is_repeatable: bool = False) -> None:
+    def before_change(self) -> None:
         """Of the weights. A restart can then no longer judge an epoch that the script has left."""
         self._worker._raise_refusal()
         for name, ending in list(self._endings.items()):
-            if not (is_repeatable and ending.is_cut_short):
-                ending.place.fix()
-                ending.write()
-                del self._endings[name]
+            ending.place.fix()
+            ending.write()
+            del self._endings[name]
 
     def note_gradient(self) -> None:
         if self._epochs is not None:
@@ -337,8 +335,7 @@ class Course:
         if self._mirror.is_editing:
             raise InvalidArgument("editing() cannot be nested: make both changes in one block")
         if name is None:
-            before_change = partial(self.before_change, is_repeatable=True)
-            return self._editor.repeatable(self._epochs, before_change)
+            return self._editor.repeatable()
         _convert.text("an edit's name", name)
         return self._editor.named(name, self._epochs, self.before_change)
 
@@ -450,9 +447,9 @@ class Course:
         with suppress(Error):  # The worker may have closed, or be another process's.
             has_looped = self._meeting.place.loops > 0 or self._meeting.place.epoch > epochs.epoch
             stage = Stage.BUSY if self._progress.is_open else Stage.READY
-            end, is_cut_short = self._epochs_end, self._progress.is_open or self._worker.stopped
+            end = self._epochs_end
             self._progress.count_from(Place(f"end of epochs {epochs.name}"), stage, end.gap)
             if has_looped:
-                self._endings[epochs.name] = _Ending(end, epochs.ending(), is_cut_short)
+                self._endings[epochs.name] = _Ending(end, epochs.ending())
             elif not self._worker.stopped:
                 self._worker._refusal.keep(epochs.objection_to_stop(), self._worker._is_in_block)
