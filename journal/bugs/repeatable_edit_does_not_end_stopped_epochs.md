@@ -1,13 +1,10 @@
-# A restart judged clamped weights
+# A restart judges clamped weights
 
-**Found by** an independent test of the adapter. After an early stop and a clamp, the restart trained further epochs. With a clamp in each epoch, it saved a wrong score.
+**Found by** an independent test of the adapter. It is open. After an early stop and a clamp, the restart trains further epochs. With a clamp in each epoch, it saves a wrong score.
 
-**Cause.** Only a named edit ended epochs that were left, and saved `state`.
+**Cause.** Only a named edit ends epochs that were left, and saves `state`.
 
-**Fix.** A repeatable edit between loops does both. It waits for nobody, so only a script that has judged edited weights is given the saved state.
+**What failed.** A repeatable edit between loops did both, and that was worse. It waits for nobody, so it [dropped a slower rank's state](second_clamp_drops_a_slower_ranks_state.md) with no fault.
+It also [ended epochs that an error had left](clamp_after_an_error_ends_epochs_for_good.md), and [kept a dead launch's score](clamp_puts_a_dead_launchs_score_in_state.md).
 
-**Set aside.** It does not end epochs that were left amid a loop or after `stop_job()`. A preempted script also comes to its last clamp, and would lose the rest of its run.
-
-**Cost.** A commit for each such edit in an epoch.
-
-**Test.** The script of this name in tests/bugs, and `test_state_edit_places.py`.
+**Test.** The script of this name in tests/bugs, which is expected to fail.

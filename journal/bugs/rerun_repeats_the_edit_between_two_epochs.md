@@ -8,6 +8,6 @@
 
 **Set aside.** The number of finished epochs differs between ranks that leave at different times. Closing the place for good, as after a pass, would refuse a daily script whose edit has the day in its name.
 
-**Cost.** A daily script that comes through finished epochs to a repeatable edit, and then to the same files or its own batches, has that edit once, as after a finished pass.
+**Cost.** A daily script that comes through finished epochs to a repeatable edit [is refused](daily_clamp_after_pretraining_is_refused.md).
 
 **Test.** The script of this name in tests/bugs, and `test_state_edit_places.py`.

@@ -1,7 +1,7 @@
 """A daily script pretrains once, clamps in editing(repeatable=True), and trains today's pass. From
 the second day on it is refused. With --epochs it pretrains in epochs(). 0.8.0 runs both rightly.
 
-The control names the edit by its day.
+The control pretrains in epochs(), and names the edit by its day.
 Promise: a script that follows 0.8.0's manual keeps working
 Cause: a restart that goes straight to a later pass makes the same calls, and must not edit again.
 Kind: needless error
@@ -35,7 +35,7 @@ def train(weight, optimizer, name):
 
 
 def main(job, scratch, control):
-    has_epochs = "--epochs" in sys.argv
+    has_epochs = control or "--epochs" in sys.argv
     for day in 0, 1, 1:  # The second try is refused too.
         try:
             with launch(job) as (weight, optimizer):

@@ -301,7 +301,7 @@ def test_a_worker_joins_own_batches_after_an_edit_whose_maker_is_there(job):
         train(*made, [[0]] * 2)
 
     with paceline.connect(job) as first:
-        run(wrap(Tally(), first))
+        run(wrap(first))
         with first.paused(), launch(job) as late:
             run(late)
     assert in_job(job, "steps") == [104]

@@ -16,7 +16,7 @@ from paceline.torch.state.progress import Data, Progress
 from paceline.torch.state.records import LAST_EDIT, Records
 from paceline.torch.state.repeatable import RepeatableEdit
 from paceline.torch.state.rollbacks import Rollbacks
-from paceline.torch.state.sequels import RERUN_OR_NEW_DAY, Sequels
+from paceline.torch.state.sequels import Sequels
 from paceline.torch.state.start import Start
 
 _REPEATABLE = "editing(repeatable=True)"
@@ -234,10 +234,12 @@ def _used_before(name: str) -> str:
 
 
 def _passed_over(gap: Gap) -> str:
-    if gap.is_unique:
-        return RERUN_OR_NEW_DAY
+    advice = (
+        f"If the edit is due again, leave out the finished {gap.name}. If not, take the edit out"
+        if gap.is_unique
+        else "Run this script again to make it, or name it"
+    )
     return (
         f"the job has discarded this script's {_REPEATABLE} as a restart's, but the script that "
-        "made an edit at that place went on with another loop. Run this script again to make it, "
-        "or name it"
+        f"made an edit at that place went on with another loop. {advice}"
     )

@@ -14,7 +14,7 @@ from paceline.torch.state.reruns import Reruns
 
 _UNFINISHED = "unfinished loop"
 _MOST_LOOPS = 4096  # Each rank may have a pass of its own.
-RERUN_OR_NEW_DAY = (
+_RERUN_OR_NEW_DAY = (
     "the job has discarded this script's editing(repeatable=True) as a restart's, since an earlier "
     "launch has trained on from that place. But what follows may be a new day's. Write "
     "editing(name) with the day in the name if the edit is due again, or else take it out"
@@ -59,18 +59,18 @@ class Sequels:
         if not is_in_doubt:
             records.change([name], lambda: records.atoms(name, sorted({*present(), own})))
         self._is_in_doubt |= is_in_doubt
-        objection = RERUN_OR_NEW_DAY if is_in_doubt else None
+        objection = _RERUN_OR_NEW_DAY if is_in_doubt else None
         self._edits[record] = _Edit(record, objection, is_after_epochs=True)
 
     def before_new_edit(self) -> None:
         """A rerun has no named edit that the job lacks, ahead of a loop that the job has."""
         if any(it.is_after_epochs and it.objection for it in self._edits.values()):
-            raise InvalidArgument(RERUN_OR_NEW_DAY)
+            raise InvalidArgument(_RERUN_OR_NEW_DAY)
 
     def before_training(self, data: Data) -> None:
         """Outside epochs(). Own batches and files do not say of which day they are."""
         if self._is_in_doubt:
-            raise InvalidArgument(RERUN_OR_NEW_DAY)
+            raise InvalidArgument(_RERUN_OR_NEW_DAY)
         self.reruns.before_training(data)
 
     def note_loop(self, data: Data | None) -> None:

@@ -1,0 +1,9 @@
+# A daily clamp after pretraining is refused
+
+**Found by** an independent test of the fix to the places of edits. It is open. Release 0.8.0 ran the script rightly.
+
+**Cause.** A new day's script makes the same calls as a restart that must not repeat the edit. So a restart is refused too, if the edit stands between `epochs()` and own batches, files, or a loop that 0.8.0 left unfinished.
+
+**What failed.** To write the edit before a new pass [wiped finished passes](resume_at_a_later_pass_repeats_the_edit.md). To discard it [lost a daily clamp](daily_clamp_after_finished_epochs_is_discarded.md).
+
+**Test.** The script of this name in tests/bugs, which is expected to fail.
