@@ -36,7 +36,7 @@ def main(job, scratch, control):
     for dies in [False] if control else [True, False]:
         with contextlib.suppress(MemoryError), launch(job) as (weight, optimizer):
             state = {"best": 0.0}
-            for epoch in optimizer.epochs("run", 1, state):
+            for _epoch in optimizer.epochs("run", 1, state):
                 for _ in optimizer.steps([0, 1]):
                     (-weight.sum()).backward()
                     optimizer.step()

@@ -38,7 +38,7 @@ def main(job, scratch, control):
             for epoch in [] if control else optimizer.epochs("pre", 1):
                 train(weight, optimizer, f"pre {epoch}")
             with optimizer.editing(repeatable=True):
-                weight.data.clamp_(max=.5)
+                weight.data.clamp_(max=0.5)
             before = weight.item()
             try:
                 for _ in optimizer.steps([day]):

@@ -3,8 +3,8 @@ own checkpoint names. After a crash between two passes, the restart goes straigh
 the discarded edit is written after all. That wipes two passes with no word.
 
 The control goes through the finished passes again.
-Promise: docs/pytorch.md: "If the job has made one there and trained on, a restarted or late worker's
-is discarded"
+Promise: docs/pytorch.md: "If the job has made one there and trained on, a restarted or late
+worker's is discarded"
 Cause: Sequels.begin() took any new pass for another day's.
 Kind: lost data, in silence
 """

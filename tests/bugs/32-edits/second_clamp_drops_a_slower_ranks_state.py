@@ -46,7 +46,9 @@ def work(job, rank, scratch):
 
 def main():
     scratch = Path(tempfile.mkdtemp())
-    with paceline.local_cluster(1, replicas=1, min_workers=2, silent_timeout=60, idle_timeout=60) as job:
+    with paceline.local_cluster(
+        1, replicas=1, min_workers=2, silent_timeout=60, idle_timeout=60
+    ) as job:
         command = [sys.executable, __file__, *sys.argv[1:], "--work", str(job), str(scratch)]
         ranks = [subprocess.Popen([*command, str(rank)]) for rank in range(2)]
         verdict.need([it.wait() for it in ranks] == [0, 0], "both ranks end well")

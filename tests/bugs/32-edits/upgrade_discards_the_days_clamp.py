@@ -1,6 +1,6 @@
 """A daily script passes its finished epochs(), clamps, and trains the day's pass. On the first day
-after an upgrade from 0.8.0, the clamp is discarded with no error. A refusal passes if it has changed
-nothing.
+after an upgrade from 0.8.0, the clamp is discarded with no error. A refusal passes if it has
+changed nothing.
 
 The control has this release on both sides.
 Promise: docs/pytorch.md of 0.8.0: repeatable edits are always written
@@ -15,8 +15,6 @@ import upgrades
 
 import paceline
 import paceline.torch as pt
-
-import verdict
 
 
 @contextlib.contextmanager

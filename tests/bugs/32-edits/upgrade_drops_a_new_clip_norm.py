@@ -15,8 +15,6 @@ import upgrades
 import paceline
 import paceline.torch as pt
 
-import verdict
-
 
 @contextlib.contextmanager
 def launch(job, lr=1.0, **options):
