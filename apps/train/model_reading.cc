@@ -105,8 +105,9 @@ Column ToColumn(const nlohmann::json& record) {
 void SaveReading(Worker& worker, const TrainOptions& options, const Reading& reading,
                  const Life& life) {
   const TableLayout& layout = reading.data.layout;
+  // The built-in log has nothing to record, and only clears what a dropped model has left.
   if (layout.columns.empty() && !reading.data.has_indices &&
-      !FindTable(worker.tables(options.timeout), options.ColumnTable()))
+      (options.model_existed || !FindTable(worker.tables(options.timeout), options.ColumnTable())))
     return;
   nlohmann::json record{{"format", kFormat},
                         {"life", life},

@@ -19,6 +19,7 @@ struct TrainOptions {
 
   std::string job;
   std::string model = "click";
+  bool model_existed = false;  // Before this run.
   std::string worker_prefix;
   uint32_t workers = 4;
   uint64_t batch = 64;

@@ -6,4 +6,6 @@ Found by an independent test of the operator's tools. Words in its first columns
 
 **Fix:** the cells of the first 200 lines must fit too. A model's earlier data comes before that, so that its files are all read alike, and so does an option that names a column such as `c3`.
 
+**Left:** [a flag before 13 numbers](last_of_40_columns_is_not_taken_for_the_label.md) is still trained as the label.
+
 **Tests:** `tests/bugs/19-trainer-input/table_of_40_columns_is_taken_for_criteos.py` and `DoubtfulCellsTest.FortyColumnsAreCriteosOnlyIfTheirCellsFit`.

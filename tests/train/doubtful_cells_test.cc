@@ -49,6 +49,11 @@ TEST_F(DoubtfulCellsTest, ANameInBracketsKeepsItsSpaces) {
            {"[\"St John's Wood\"]", "St John's Wood"},
            {"['New York' 'San Jose']", "New York|San Jose"},
            {"\"['New York'\n 'Rome']\"", "New York|Rome"},
+           {"[None 'New York' nan 'Rome']", "None|New York|nan|Rome"},
+           {"[b'New York' b'Rome']", "[b'New York', b'Rome']"},
+           {"[ inf 12. -inf]", "inf|12|-inf"},
+           {"[<NA> NaT True 3]", "<NA>|NaT|true|3"},
+           {"[Decimal('1.5') Decimal('2')]", "Decimal('1.5')|Decimal('2')"},
            {"[  1.5 108.    nan]", "1.5|108|nan"}}) {
     EXPECT_EQ(Parse(Tags(cell)), Parse(Tags(plain))) << cell;
   }
@@ -87,7 +92,8 @@ TEST_F(DoubtfulCellsTest, FortyColumnsAreCriteosOnlyIfTheirCellsFit) {
   EXPECT_TRUE(is_criteos(amounts, After(criteo)));
   EXPECT_FALSE(is_criteos(criteo, After(amounts)));
   EXPECT_THAT(ErrorOf(table(",a", ",68fd1e64")), HasSubstr("must hold a number"));
-  EXPECT_THAT(ErrorOf(table(",3", ",yes")), HasSubstr("--label"));
+  for (const char* category : {",yes", ",-1"}) EXPECT_TRUE(is_criteos(table(",3", category)));
+  EXPECT_THAT(ErrorOf(table(",a", ",yes")), HasSubstr("--label"));
 }
 
 TEST_F(DoubtfulCellsTest, ACommentShowsThatColumnsHaveChangedPlaces) {
@@ -101,6 +107,23 @@ TEST_F(DoubtfulCellsTest, ACommentShowsThatColumnsHaveChangedPlaces) {
     EXPECT_EQ(Scored(trained, text), Scored(trained, trained)) << text;
   EXPECT_NO_THROW(LastDay({"# 1,x,y\n" + rows, "# 1,y,x\n" + rows}));
   EXPECT_NO_THROW(LastDay({trained, "# label,a,b,c\n1,x,y,p\n0,z,w,q\n", trained}));
+}
+
+TEST_F(DoubtfulCellsTest, OnlyACommentThatNamesTheLabelIsAHeader) {
+  const std::string comments = "# click,a,b\n# click,b,a\n";
+  EXPECT_THAT(ErrorOf(comments + "1,x,y\n0,z,w\n"), HasSubstr("earlier order"));
+  EXPECT_NO_THROW(LastDay({comments + Repeated("view,x,y\nclick,z,w\n", 2)},
+                          {.label = "0", .positive = "click"}));
+  EXPECT_NO_THROW(LastDay({"# sorted by day, b, a\n# label,a,b\n1,x,y\n0,z,w\n"}));
+}
+
+TEST_F(DoubtfulCellsTest, OnlyTrainingSettlesWhatSpacesAre) {
+  EXPECT_THROW(Scored(Tags("12"), Tags("12 570", "7 12")), InvalidArgument);
+  EXPECT_EQ(Scored(Tags("12"), Tags("7 12")), Scored(Tags("12"), Tags("7|12")));
+  ColumnOptions later = After(Tags("570"));
+  EXPECT_THAT(ErrorOf(Tags("120 500"), later), HasSubstr("--keep"));
+  later.keep = {"tags"};
+  EXPECT_EQ(Parse(Tags("120 500"), later), Parse(Tags("120500")));
 }
 
 }  // namespace

@@ -46,23 +46,28 @@ void SplitAt(const char* marks, std::string_view text, Cells& values) {
     AddValue({part.data(), part.size()}, values);
 }
 
+// NumPy writes no such thing: it quotes names, and other objects have brackets.
+bool IsBareWord(std::string_view part) {
+  const auto first = static_cast<unsigned char>(part.front());
+  return (absl::ascii_isalpha(first) || first >= 0x80) &&
+         part.find_first_of("'\"()[]<>") == std::string_view::npos && !IsMissing(part) &&
+         UsualTruth(part) == part && part != "true" && part != "false" && part != "inf" &&
+         part != "NaT";
+}
+
 // Between brackets, with no commas: a list of one value, or an array of NumPy's, which quotes names
 // and breaks long lines.
 void SplitArray(std::string_view text, bool any_words, Cells& values) {
-  while (text.starts_with(' ')) text.remove_prefix(1);
-  if (!text.starts_with('\'') && !text.starts_with('"')) {
-    SplitAt(" \n", text, values);
-    const auto needs_no_quotes = [](std::string_view part) {
-      return ParseNumber(part) || IsMissing(part) || UsualTruth(part) != part || part == "...";
-    };
-    if (any_words || std::ranges::all_of(values, needs_no_quotes)) return;
-    values.clear();
-    return AddValue(text, values);
-  }
-  for (size_t begin = 0; begin < text.size();) {
-    const size_t closed = Has("'\"", text[begin]) ? text.find(text[begin], begin + 1) : begin;
-    const size_t end = text.find_first_of(" \n", closed);
-    AddValue(text.substr(begin, end - begin), values);
+  for (size_t begin = text.find_first_not_of(" \n"); begin < text.size();) {
+    const size_t quote = begin + (text[begin] == 'b' && begin + 1 < text.size() ? 1 : 0);
+    const size_t closed = Has("'\"", text[quote]) ? text.find(text[quote], quote + 1) : begin;
+    const size_t end = text.find_first_of(" \n", closed < text.size() ? closed : begin);
+    const std::string_view part = text.substr(begin, end - begin);
+    if (!any_words && IsBareWord(part)) {
+      values.clear();
+      return AddValue(text, values);
+    }
+    AddValue(part, values);
     begin = text.find_first_not_of(" \n", end);
   }
 }

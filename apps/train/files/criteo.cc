@@ -75,8 +75,10 @@ bool IsCriteos(Lines head, char separator, const ColumnOptions& options) {
   if (std::ranges::all_of(categories, AreHashes) &&
       !std::ranges::all_of(categories, &Values::empty))
     return true;
-  return std::ranges::all_of(numbers, AreNumbers) && std::ranges::all_of(categories, AreNames) &&
-         !AreLabels(columns.back());
+  // With a possible label at each end, only Criteo's format says which it is.
+  return std::ranges::all_of(numbers, AreNumbers) &&
+         (std::ranges::all_of(categories, AreNames) ||
+          (options.label.empty() && AreLabels(columns.back())));
 }
 
 }  // namespace paceline

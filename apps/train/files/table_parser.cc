@@ -34,9 +34,10 @@ struct WatchedColumn : Column {
   bool read_comma_as_mark = false;
   bool has_pairs = false, has_points = false;
   std::string point_giver;  // The column on whose stray points alone its own would be decimal.
-  bool was_of_numbers = comma_numbers;  // In the model's earlier data.
-  bool is_set = false;                  // In the present row.
-  bool joined_digits = false;           // It has read a cell such as 108 136 as a number.
+  bool was_of_numbers = comma_numbers;       // In the model's earlier data.
+  bool is_set = false;                       // In the present row.
+  bool joined_digits = false;                // It has read a cell such as 108 136 as a number.
+  bool is_new = names == Names::kUnsettled;  // No earlier data has had it.
   CommaEvidence commas;
   SpaceEvidence spaced;
   OutcomeEvidence outcome;
@@ -101,13 +102,15 @@ bool AreSpacedDigits(std::string_view cell) {
 // What the model has read as numbers is scored so, and trained so unless the file shows lists.
 void RequireSpacedNumbers(const WatchedColumn& column, bool scoring) {
   if (!column.joined_digits || column.spaced.ReadsWellAsNumbers()) return;
-  const bool is_settled = column.spaces != Spaces::kUnsettled;
-  if (is_settled && (scoring || column.kept)) return;
+  if (scoring && column.spaces != Spaces::kUnsettled) return;
+  // Under --number, whole numbers would lose the weights that they have as ids.
+  const bool has_weights = scoring || !column.is_new;
+  if (has_weights && column.kept) return;
   if (column.spaces == Spaces::kNumbers && !column.spaced.shows_list()) return;
   throw InvalidArgument(fmt::format(
       "column {0} holds {1}, so its spaces may separate values or belong to numbers: pass --multi "
       "{0}, or {2} {0} for numbers",
-      Excerpt(column.name), Excerpt(column.spaced.either()), is_settled ? "--keep" : "--number"));
+      Excerpt(column.name), Excerpt(column.spaced.either()), has_weights ? "--keep" : "--number"));
 }
 
 // `name` is one value, in a cell or in a list. See RequireWholeNames in continuity.cc.
@@ -148,7 +151,7 @@ class TableParser final : public RowParser {
         has_line_ends_(layout.has_line_ends),
         stray_lines_(layout.columns, options.known_labels),
         unknown_header_(has_header_ || !options.scoring ? nullptr : options.knows),
-        commented_header_(layout, options) {
+        commented_header_(layout, lines.front(), options) {
     for (Column& column : layout.columns) columns_.push_back({std::move(column)});
     ForEachCell(lines, NoteCommas);
     const Lines rows = lines.subspan(has_header_ ? 1 : 0);
@@ -305,7 +308,7 @@ class TableParser final : public RowParser {
       const std::string_view cell = cells_[i] == "\\N" ? "" : cells_[i];
       NoteCommas(column, cell);
       NoteSpaces(column, cell);
-      SettleSpaces(column);
+      if (labels != nullptr) SettleSpaces(column);  // No score may depend on another row.
       const auto number =
           MayBeNumber(column, cell) ? ParseSavedNumber(cell, decimal_mark_) : std::nullopt;
       needs_mark_ = needs_mark_ || (MayBeNumber(column, cell) && DependsOnMark(cell));

@@ -188,6 +188,7 @@ int Run(const CLI::App& app, const Arguments& arguments) {
   KnowsFeature knows;
   for (const TableInfo& info : observer.tables(options.timeout)) {
     if (info.table.name != options.RowTable()) continue;
+    options.model_existed = true;
     AdoptModel(app, info, options);
     before = LoadReading(observer, options);
     knows = KnowledgeOf(observer, info.table, options.timeout);

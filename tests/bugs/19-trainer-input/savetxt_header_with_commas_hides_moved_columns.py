@@ -1,0 +1,25 @@
+"""np.savetxt(header="label, user, ad") separates cells with spaces, and the header has commas.
+`predict` scored a file wrongly although such a header showed that its columns had moved.
+
+The control's header has spaces only.
+Promise: docs/training.md (Columns)
+"""
+
+import numpy as np
+from clicks import cli, ok
+
+from verdict import conclude, on_cluster
+
+
+def main(job, folder, control):
+    rows = np.array([[(n % 2) ^ (n % 7 == 0), 10 + n % 2, 50 + n % 3] for n in range(600)])
+    mark = " " if control else ", "
+    np.savetxt(folder / "day", rows, "%d", header=mark.join(["label", "user", "ad"]))
+    np.savetxt(folder / "new", rows[:, [0, 2, 1]], "%d", header=mark.join(["label", "ad", "user"]))
+    ok(job, "train", folder / "day", "--workers=1", "--batch=32")
+    expected, done = ok(job, "predict", folder / "day"), cli(job, "predict", folder / "new")
+    print(expected.split()[:2], done.stdout.split()[:2])
+    return done.returncode == 0 and done.stdout != expected
+
+
+conclude(on_cluster, main)
