@@ -22,7 +22,9 @@ def main(job, folder, control):
         mark, labels, comments = ",", ["spam", "ham"], ["# spam,paris,rome", "# ham,rome,oslo"]
     rows = [mark.join([draw.choice(labels), *draw.sample(cities, 2)]) for _ in range(300)]
     (folder / "day.txt").write_text("\n".join(rows if control else comments + rows) + "\n")
-    done = cli(job, "train", folder / "day.txt", "--label=0", "--keep=1,2", "--workers=1", "--batch=32")
+    done = cli(
+        job, "train", folder / "day.txt", "--label=0", "--keep=1,2", "--workers=1", "--batch=32"
+    )
     print(done.returncode, done.stderr[-250:])
     return done.returncode != 0
 
