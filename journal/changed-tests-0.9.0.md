@@ -12,13 +12,13 @@ unless a run is named.
 | `ExpiringCapacity.*` | Each step first waits until the one before is applied | **Still weaker.** It avoids refusals near the limit that rest on an estimate. One run without the wait passed, but a busy machine would decide |
 | The random programs, and `test_state_own_loops.py` | The fix that passed over finished loops of own batches lost data, and was undone with its tests | **As loose as in 0.8.0.** Own batches with edits in lockstep meet no rollback, and no kill between loops. `k15_kill_in_validation_trains_the_epoch_twice` is open again |
 | `LastRank` | Its newcomer waits for the last worker's death | The timing that it left out fails, and is now the open script `new_script_is_weighed_in_a_killed_fleet` |
-| The audit's `rows_expire_on_time` | It allows the ageing by steps behind a front that stands still | **Weaker in async,** since it does not require that ageing. The simulator's model does |
-| Two `Weighing` tests | They use real departures | They no longer cover the fleet that steps named in old logs |
+| The audit's `rows_expire_on_time` | It allows the ageing by steps behind a front that stands still | `rows_age_behind_a_still_front` now requires that ageing, to the step, and 0.8.0 fails it. It runs in the restored job. **Under faults it is still only allowed,** since a rejoin begins the count again and the records show none. The simulator's model requires it there |
+| Two `Weighing` tests | They use real departures | Both old cases are back as `Weighing.InAnOldLog*`, under rules 8 |
 | `test_a_layer_that_a_batch_does_not_use`, `test_a_pause_amid_a_step`, and two scripts of daily edits | They avoid or accept a new refusal | They pinned habits that are now refused |
 | The refusal of a scoring loop with no `scheduler=[]` | It is gone, and `test_loop_scoring.py` checks that no schedule moves | The random programs no longer score with `scheduler=[]` |
 | `slow_machine_keeps_its_roles` and `etcd_member_ignores_changed_job_file` | With their fixes, they waited 120 s for 25, and 90 s for 15 | 25 s and 15 s are back, and both pass with the system unchanged |
-| `link_watch_test.cc`, and two mutants of `SpeedWatch` | They went with their code | `Relayed.*` has the long cut that heals, the short cut and the restart, on real sockets, and `Spliced.*` the copying. The mutant of slow pushes is back, and `SlowMachine.ThatIsSlowOnlyToTakePushesInLosesItsPrimary` notices it. The other removed an exception that no longer exists |
-| The simulator's client oracle, and the audit's wanderer | They accept the refusal of a stop that extends another | **Weaker,** since they do not check that it was due |
+| `link_watch_test.cc`, and two mutants of `SpeedWatch` | They went with their code | `Relayed.*` has the long cut that heals, the short cut and the restart, on real sockets, and `Spliced.*` the copying. The mutant of slow pushes is back, and `SlowMachine.ThatIsSlowOnlyToTakePushesInLosesItsPrimary` notices it. The other removed an exception that no longer exists. A second reader found the successors stricter: the old test checked who decides to redial, and these that both ends close within its 9 s and either can dial. But they are skipped where no network namespace can be made |
+| The simulator's client oracle, and the audit's wanderer | They accept the refusal of a stop that extends another | The simulator now requires the refusal exactly when it is due, and `LateStop.*` notices a mutant on each side. The audit's `only_late_stops_are_refused` needs the worker to be stopped, and another to have cleared a stop and pushed a saved step. Its records only bound which stop that was |
 
 ## The audit's rule for expiry was wrong
 
@@ -26,6 +26,12 @@ A row from clock 149 was gone at clock 199, with an expiry of 50. Its worker had
 row was saved. So the job had trained for 51 clocks since, and the manual's promise held. `rows_expire_on_time` now counts the clocks that got their
 first step after the row's round, with a bound on each side. With the fate of each of that run's 8,644 rows reversed, it objects to 8,564, and the old rule to 8,459.
 Only the old one objects to five, all exactly 50 clocks old by their number, where the records allow a 51st.
+
+## The audit's rule for cursors was wrong
+
+A step was dropped, its batch came again, and the worker was killed just after that was saved. Its successor had the dropped step's cursor, as the manual says,
+but `cursors_are_the_last_saved` wanted the one that the script gave the second time. It now requires the first, and only for a batch that one Python loop
+hands out again. The run that showed it passes when it is judged again.
 
 ## They pinned behaviour that a fix has changed
 
@@ -37,14 +43,22 @@ Only the old one objects to five, all exactly 50 clocks old by their number, whe
 - `LastRank` now measures each round's divisor, with even batches, since a step no longer names its fleet. Its newcomer at full weight waits for the last
   worker's death and has a name of another kind, since `w2` is now a late rank.
 - A loaded scheduler that is a little ahead now repeats its rates. One that is far ahead is still refused.
+- `upgrade_with_a_new_named_rate_multiplies_operators_rate` expects the relaunch's own rate in its second epoch, as the manual says. All three rates are still exact.
+- A half-trained log now goes on after an upgrade, with each row once. The old assertions remain for a log whose start is in doubt.
+- The simulator's model moves a pending change of rate along with a rollback's clocks. It still requires one rate for each clock.
 
 ## As strict, or stricter
 
+- `Rig.signal` takes a member's relay along with its host, so a paused machine is still wholly paused. `paused_hosts_stop_healthy_etcd` also pauses the relays alone.
+- The stored jobs' half pass has a fingerprint in new recordings, and the old ones still go on with none. `test_stored_passes.py` gives copies times of their own.
+- `ClickFormatsTest` moved to a header with the same checks. The header case of `train_and_predict_guess_without_a_header` is now `predict_scores_a_header_that_counts_columns`.
+- Fixes that were undone took only their own tests along, and their scripts are open again. One also took the open case of a read after `all_reduce()`,
+  which is back as a variant of `some_reads_after_a_barrier_lack_late_steps`.
 - Waits for an event in a set-up, the new paths of a checkpoint's draft, the barriers' new calls, and mutants that quote moved code.
 - `slow_disk_backlog_stalls_job` and `slow_disk_swells_primary` run until the fault would show, with the same limits.
 - `OneStep.WhoseAcknowledgementWasLostIsAppliedOnce` cuts more links. `FullShard` waits for a row that can expire.
 - The preview oracle prunes only sums that cannot be made. The exceptions for steps that were open at a pause concern only the new workloads.
-- The random programs restart no ended rank. They accept a rollback's refusal for ended ranks without checking that one has ended.
+- The random programs restart no ended rank. They accept a rollback's refusal only if each rank that it names has begun to close on that day.
 - The scripts in folders 31 to 49: a message alone no longer passes, and those of previews ask for them.
 
 ## The machine is quieter

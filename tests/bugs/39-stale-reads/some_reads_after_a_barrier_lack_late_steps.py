@@ -1,7 +1,7 @@
 """After dist.barrier(), a walk over parameters() lacks the steps of a rank whose loop ended later.
 
 With --closed, so does the state_dict() of a dense model whose worker has closed. With --control
-rank 0 calls refresh() after the barrier.
+rank 0 calls refresh() after the barrier. With --reduce, all_reduce() takes the barrier's place.
 
 Kind: wrong answer
 Needs: plain use (own batches outside epochs())
@@ -11,7 +11,7 @@ Cause: Mirror._catch_up in python/paceline/torch/model/mirror.py runs only at a 
 """
 
 # Open: wrong answer.
-# Variants: --closed
+# Variants: --closed --reduce
 
 import os
 import sys
@@ -44,7 +44,7 @@ def script(job, folder, rank, first_ended):
         if CLOSED:
             worker.close()
         first_ended.set()
-        dist.barrier()
+        dist.all_reduce(torch.ones(1)) if "--reduce" in sys.argv else dist.barrier()
         if rank == 0:
             if verdict.CONTROL:
                 optimizer.refresh()
