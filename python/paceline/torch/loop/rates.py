@@ -141,10 +141,10 @@ class Rates:
         for key, each in self._by_key().items():
             if key in saved:
                 state, trails, bases = (*saved[key], options)[:3]  # Release 0.8.0 saved two.
-                self._restore_scheduler(each, state, trails, Renaming(bases, self.groups))
+                self._restore_scheduler(each, state, trails, Renaming(bases, self.groups, options))
         if NAMED_CLIP not in saved or saved[NAMED_CLIP] == self._named_clip[NAMED_CLIP]:
             self._wrapper.clip_norm = saved.get("clip_norm", self._wrapper.clip_norm)
-        set_rates(self.groups, Renaming(options, self.groups).options(options))
+        set_rates(self.groups, Renaming(options, self.groups, options).options(options))
 
     def loaded_since(self, saved: Mapping[str, Any]) -> list[str]:
         """The keys for which the script has brought a later state, rather than other settings."""

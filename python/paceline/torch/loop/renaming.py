@@ -16,14 +16,18 @@ def bases_of(groups: Sequence[Options]) -> list[Options]:
 
 
 class Renaming:
-    """From the bases that were `saved` to those of `groups`."""
+    """From the bases that were `saved` to those of `groups`. The saver had come to `reached`."""
 
-    def __init__(self, saved: Sequence[Options], groups: Sequence[Options]) -> None:
+    def __init__(
+        self, saved: Sequence[Options], groups: Sequence[Options], reached: Sequence[Options]
+    ) -> None:
         self._named: dict[int, float] = {}  # By group, where it differs.
         self._bases: dict[int, tuple[float, float]] = {}
         for at, (old, new) in enumerate(zip(saved, bases_of(groups), strict=False)):
             if old.get(NAMED, new[NAMED]) != new[NAMED]:
                 self._named[at] = new[NAMED]
+                if at < len(reached) and reached[at].get("lr") == new[NAMED]:
+                    continue  # The job trains at the named rate as it is.
                 # A cycle has rates of its own, whatever the group was made with.
                 if not new.get("initial_lr") or new["initial_lr"] != old.get("initial_lr"):
                     self._bases[at] = old[NAMED], new[NAMED]

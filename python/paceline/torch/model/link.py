@@ -16,6 +16,9 @@ _OF_A_FUNCTION = {
     "__name__",
     "__qualname__",
     "__code__",
+    "__annotations__",
+    "__defaults__",
+    "__kwdefaults__",
     "__globals__",
     "__closure__",
     "__func__",
@@ -55,7 +58,7 @@ class _Around:
         return self._own or getattr(type(module), self._method).__get__(module)
 
     def __getattr__(self, name: str) -> Any:
-        """torch.export and others inspect a module's forward."""
+        """torch.export and web frameworks inspect a module's methods."""
         if name not in _OF_A_FUNCTION:
             raise AttributeError(name)
         return getattr(self.__wrapped__, name)

@@ -33,9 +33,10 @@ class _Call:
 
 
 def _methods_with_weights(module: nn.Module) -> list[str]:
-    """Those of the script's own that name one of its weights, buffers or parts."""
+    """Those of the script's own that name one of its weights, buffers, parts or properties."""
     own = {*module._parameters, *module._buffers, *module._modules}
     members = {name: it for kind in type(module).__mro__[::-1] for name, it in vars(kind).items()}
+    own |= {name for name, it in members.items() if isinstance(it, property)}
     return [
         name
         for name, it in members.items()

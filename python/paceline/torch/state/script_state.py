@@ -163,6 +163,8 @@ def _encoded(value: Any) -> bytes:
 
 
 def _fill(own: Any, new: Any) -> bool:
+    if own is new:  # A container that the state has at two places.
+        return True
     if isinstance(own, dict | set) and type(own) is type(new):
         own.clear()
         own.update(new)
