@@ -19,8 +19,8 @@ unless a run is named.
 | `slow_machine_keeps_its_roles` and `etcd_member_ignores_changed_job_file` | With their fixes, they waited 120 s for 25, and 90 s for 15 | 25 s and 15 s are back, and both pass with the system unchanged |
 | `link_watch_test.cc`, and two mutants of `SpeedWatch` | They went with their code | `Relayed.*` has the long cut that heals, the short cut and the restart, on real sockets, and `Spliced.*` the copying. The mutant of slow pushes is back, and `SlowMachine.ThatIsSlowOnlyToTakePushesInLosesItsPrimary` notices it. The other removed an exception that no longer exists. A second reader found the successors stricter: the old test checked who decides to redial, and these that both ends close within its 9 s and either can dial. But they are skipped where no network namespace can be made |
 | The simulator's client oracle, and the audit's wanderer | They accept the refusal of a stop that extends another | The simulator now requires the refusal exactly when it is due, and `LateStop.*` notices a mutant on each side. The audit's `only_late_stops_are_refused` needs the worker to be stopped, and another to have cleared a stop and pushed a saved step. Its records only bound which stop that was |
-| `table_of_40_columns_is_taken_for_criteos --last` | The variant is gone, and a unit test now expects such a table to be taken for Criteo's | **Weaker** than when it was written. It required a refusal if the last column could be the label too |
-| `daily_pass_after_pretraining_and_an_edit_is_refused --repeatable`, and two tests of a daily edit after finished epochs | The variant is gone. The tests' successors expect a refusal on the second day, and check the weights | **Weaker** than when they were written. They required the second day to train, as the variant did in 0.8.0 |
+| `table_of_40_columns_is_taken_for_criteos --last` | The variant is gone, and a unit test now expects such a table to be taken for Criteo's | That part of the fix was undone, and the case is the open script `last_of_40_columns_is_not_taken_for_the_label` |
+| `daily_pass_after_pretraining_and_an_edit_is_refused --repeatable`, and two tests of a daily edit after finished epochs | The variant is gone. The tests' successors expect a refusal on the second day, and check the weights | That part of the fix was undone. The case, which 0.8.0 ran rightly, is the open script `daily_clamp_after_pretraining_is_refused` |
 
 ## The audit's rule for expiry was wrong
 
