@@ -1,9 +1,9 @@
-# A loop from the cursor repeats a step that a slow rank holds
+# A loop from the cursor repeated a step that a slow rank held
 
-**Open.** It is what remains of [a find](loop_from_the_cursor_trains_pending_steps_twice.md) by an independent test of the core.
+It is a case of [a find](loop_from_the_cursor_trains_pending_steps_twice.md) by an independent test of the core.
 
-**Cause.** In lockstep with other workers, the cursor waits only 2 s for a step on its way. A slow rank or an outage can take longer.
+**Cause.** To avoid [a stall](cursor_after_a_break_waits_for_an_idle_rank.md), the cursor waited only 2 s for a step on its way in lockstep. A slow rank or an outage takes longer.
 
-**Failed.** To wait for good [stalled sound scripts](cursor_after_a_break_waits_for_an_idle_rank.md). A worker cannot tell a slow rank from one that waits for it outside Paceline.
+**Fix.** It waits for that step's fate, within the step's timeout.
 
 **Test.** The script of this name.

@@ -4,7 +4,7 @@
 
 **Cause.** The cursor was that of the last step known to be saved, while later ones were on their way.
 
-**Fix.** `Worker::cursor` waits for the fate of the latest step with a cursor, so C, C++, Python and PyTorch all get it. It keeps that step's timeout. A closed or replaced worker answers at once. In lockstep it [gives up on other ranks](cursor_after_a_break_waits_for_an_idle_rank.md).
+**Fix.** `Worker::cursor` waits for the fate of the latest step with a cursor, so C, C++, Python and PyTorch all get it. It keeps that step's timeout. A closed or replaced worker answers at once.
 
 **Rejected.** To answer with the last cursor that was pushed: a script may commit it to a queue, and the step may yet be dropped.
 

@@ -22,7 +22,6 @@ namespace {
 constexpr Duration kLeaveTimeout = 10s;
 constexpr Duration kPredecessorTimeout = 5s;
 constexpr Duration kHurriedLeaveTimeout = 1s;
-constexpr Duration kCursorPatience = 2s;
 
 // torchrun's number for this process. It may differ after a restart, and other programs inherit it.
 std::optional<uint32_t> Rank() {
@@ -209,27 +208,14 @@ void Worker::State::AwaitCursor() {
   const auto is_settled = [&] {
     return !cursor_fate || cursor_fate->state != StepFate::State::kPending;
   };
-  Deadline deadline;
-  bool needs_others = false;  // They may have left their loops, and wait for this one elsewhere.
+  Timeout timeout;
   const bool must_wait = driver.With([&](Session& session) {
-    if (is_settled() || closing || session.membership().state() == Membership::State::kReplaced)
-      return false;
-    deadline = DeadlineAfter(cursor_timeout);
-    needs_others = cursor_fate->step.bound == kLockstep && session.view().live_workers() > 1;
-    return true;
+    timeout = cursor_timeout;
+    return !(is_settled() || closing ||
+             session.membership().state() == Membership::State::kReplaced);
   });
   if (!must_wait) return;
-  if (needs_others)
-    deadline = std::min(deadline.value_or(Time::max()), *DeadlineAfter(kCursorPatience));
-  try {
-    AwaitCommit("for this worker's latest cursor to be saved", deadline, is_settled);
-  } catch (const Unavailable& error) {
-    if (!needs_others) throw;
-    driver.Log(fmt::format(
-        "this cursor leaves out a step that may yet be saved, so wait for the last ticket if a "
-        "loop is to begin at the cursor ({})",
-        error.what()));
-  }
+  AwaitCommit("for this worker's latest cursor to be saved", DeadlineAfter(timeout), is_settled);
 }
 
 Worker connect(const std::string& job, Timeout timeout, WorkerOptions options) {

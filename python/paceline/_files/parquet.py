@@ -204,16 +204,14 @@ def _roomy(field: Any) -> Any:
     return field.with_type(views.get(str(kind), kind))
 
 
-def _guesses_time(kind: Any, other: Any) -> bool:
-    """pyarrow casts to a time, though nothing gives a number's unit, or the zones differ."""
+def _counts_time(kind: Any, other: Any) -> bool:
+    """pyarrow casts between numbers and times, though nothing gives the number's unit."""
     types = arrow().types
     if types.is_struct(kind) and types.is_struct(other):
         named = {each.name: each.type for each in other}
-        return any(_guesses_time(it.type, named[it.name]) for it in kind if it.name in named)
+        return any(_counts_time(it.type, named[it.name]) for it in kind if it.name in named)
     if kind.num_fields and other.num_fields:
-        return _guesses_time(kind.field(0).type, other.field(0).type)
-    if types.is_temporal(kind) and types.is_temporal(other):
-        return getattr(kind, "tz", None) != getattr(other, "tz", None)
+        return _counts_time(kind.field(0).type, other.field(0).type)
     return bool(types.is_integer(kind) and types.is_temporal(other))
 
 
@@ -232,6 +230,6 @@ def _alike(tables: Sequence[Any]) -> Iterator[Any]:
             values = _cast(column, plain)
             columns[name] = _cast(values, kind)
             is_same = kind == plain or _cast(columns[name], plain).equals(values)
-            if not is_same or _guesses_time(kind, plain) or _guesses_time(plain, kind):
+            if not is_same or _counts_time(kind, plain) or _counts_time(plain, kind):
                 raise pa.ArrowInvalid(f"column {name!r} does not fit {kind}")
         yield pa.table(columns)

@@ -3,11 +3,12 @@ worker.cursor, and then meets the other outside Paceline, as in dist.barrier(). 
 stalls until the job gives up on the other (idle_timeout), or raises at its loop's timeout.
 
 Promise: a script that follows 0.8.0's manual keeps working.
-Cause: Worker::State::AwaitCursor waited for a clock that the other rank will never push.
+Cause: Worker::State::AwaitCursor waits for a clock that the other rank will never push.
 Kind: stall.
 
 The control's ranks leave at the same step.
 """
+# Open: a worker cannot tell a slow rank from one that waits for it outside Paceline.
 
 import threading
 import time

@@ -1,0 +1,28 @@
+"""A column is a time in some Parquet files and an integer in others, so no batch can span two of
+them. drop_last then skips the end of each file, with no word. In the control all have integers.
+
+Promise: docs/data.md: each row is trained once, but for a last short batch.
+"""
+# Open: a batch that ends with its file is taken for the last one.
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+import paceline
+
+import verdict
+
+
+def main(job, folder, control):
+    for at in range(6):
+        kind = pa.int64() if control or at % 2 else pa.timestamp("us")
+        values = pa.array(range(5 * at, 5 * at + 5), kind)
+        pq.write_table(pa.table({"at": values}), folder / f"{at}.parquet")
+    with paceline.connect(job) as worker:
+        loop = worker.steps(paceline.FilePass("clicks", folder, 8, drop_last=True))
+        sizes = [len(batch) for _, batch in loop]
+    print("of 30 rows, the batches had", sizes)
+    return sum(sizes) < 24
+
+
+verdict.conclude(verdict.on_patient_cluster, main)
