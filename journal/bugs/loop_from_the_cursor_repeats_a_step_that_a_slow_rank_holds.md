@@ -6,4 +6,4 @@ It is a case of [a find](loop_from_the_cursor_trains_pending_steps_twice.md) by 
 
 **Fix.** It waits for that step's fate, within the step's timeout.
 
-**Test.** The script of this name.
+**Test.** The script of this name. Its slow rank first pushed only after the read, which no wait can pass, and now pushes after 5 s.

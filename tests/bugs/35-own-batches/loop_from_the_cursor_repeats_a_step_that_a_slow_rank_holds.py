@@ -7,6 +7,8 @@ Cause: Worker::State::AwaitCursor gave up on other ranks.
 --control waits for the last ticket before it reads the cursor.
 """
 
+import threading
+
 import paceline
 
 from verdict import CONTROL, conclude
@@ -20,12 +22,12 @@ def main():
             slow_step = slow.begin(60)
             step, batch = next(fast.steps(range(3)))
             ticket = step.push({seen: ([batch], [1])}, cursor=b"1")
+            late_push = threading.Timer(5, slow_step.push)
+            late_push.start()
             if CONTROL:
-                slow_step.push()
                 ticket.wait(60)
             start = int(fast.cursor or 0)
-            if not CONTROL:
-                slow_step.push()
+            late_push.join()
             slow.close()
             for step, batch in fast.steps(range(start, 3)):
                 step.push({seen: ([batch], [1])}, cursor=b"%d" % (batch + 1))
