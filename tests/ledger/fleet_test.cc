@@ -69,17 +69,6 @@ class Fleets : public LedgerTest {
     Close({"r0", "r1", "r2", "r3"});
   }
 
-  // All have taken five steps, and the job has yet to declare them dead.
-  void RunAndKillFourRanks() {
-    Begin(kAsync, {"r0", "r1", "r2", "r3"});
-    Train({"r0", "r1", "r2", "r3"}, 5);
-  }
-
-  void DeclareThemDead() {
-    Close({"r0", "r1"}, "silent");
-    Close({"r2", "r3"}, "silent");
-  }
-
   bool gives_cursors_ = false;
   bool in_pass_ = false;
 };
@@ -104,51 +93,6 @@ TEST_F(Fleets, AnyOtherNewcomerToAnEmptyJobIsAlone) {
   EXPECT_EQ(weigh_newcomer("r0"), 1);
   unix_millis_ += kLongAfterMillis;
   EXPECT_EQ(weigh_newcomer("r4"), 1);
-}
-
-TEST_F(Fleets, ANewcomerToAKilledRunIsAloneOnceThatIsKnown) {
-  RunAndKillFourRanks();
-  Connect("tuner");
-  EXPECT_EQ(Weigh("tuner"), 5);
-  DeclareThemDead();
-  EXPECT_EQ(Weigh("tuner"), 1);
-}
-
-TEST_F(Fleets, UnderRules9ANewcomerStaysInAKilledRun) {
-  rules_ = 9;
-  RunAndKillFourRanks();
-  Connect("tuner");
-  DeclareThemDead();
-  EXPECT_EQ(Weigh("tuner"), 4);
-}
-
-TEST_F(Fleets, TheRanksOfTheLaunchAfterAKillWeighAlike) {
-  RunAndKillFourRanks();
-  for (const char* name : {"new0", "new1"}) Connect(name);
-  Train({"new0"}, 2);
-  DeclareThemDead();
-  Train({"new0"}, 2);
-  Close({"new0"});
-  for (const char* name : {"new1", "new2"}) {
-    Connect(name);
-    for (int step = 0; step < 4; ++step) EXPECT_EQ(Weigh(name), 2);
-    EXPECT_EQ(Weigh(name), 1);
-    Close({name});
-  }
-}
-
-TEST_F(Fleets, ALateRankStaysInAKilledRunByItsNameOrIfItSawThatTrain) {
-  RunAndKillFourRanks();
-  const pb::LedgerState killed = state();
-  Connect("r4");
-  DeclareThemDead();
-  EXPECT_EQ(Weigh("r4"), 4);
-
-  ledger_ = Ledger(killed);
-  Connect("slow", /*default_name=*/true);
-  Weigh("r0");
-  DeclareThemDead();
-  EXPECT_EQ(Weigh("slow"), 4);
 }
 
 TEST_F(Fleets, ARankWithACursorGoesOnAtItsTurnHoweverLate) {

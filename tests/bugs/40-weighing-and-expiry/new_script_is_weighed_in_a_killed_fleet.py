@@ -13,6 +13,7 @@ Cause: JoinFleet in src/core/protocol/ledger/fleet.cc fixes a newcomer's turn at
   AnyoneTrains still counts the killed.
 """
 
+# Open: wrong answer, as in 0.8.0.
 import subprocess
 import sys
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -103,7 +102,6 @@ void MarkActive(pb::FleetPart& part, const pb::LedgerState& state) {
   part.set_active_progress(state.progress());
   part.set_active_millis(state.pins().millis());
   part.clear_parked_millis();
-  if (state.rules() >= kRulesWithKilledRuns) part.set_active_version(state.version());
 }
 
 void NoteBatch(pb::FleetPart& part, uint64_t weight, const pb::LedgerState& state) {
@@ -155,38 +153,6 @@ bool IsLateRank(const pb::Join& join, const pb::LedgerState& state) {
   return std::ranges::any_of(state.workers(), [&](const pb::WorkerRecord& other) {
     return TookPartInRun(other, state) && WithoutDigits(other.name()) == stem;
   });
-}
-
-bool HasDeath(const pb::Manifest& round) {
-  const auto dies = [](const pb::Departure& departure) { return !departure.death().empty(); };
-  return std::ranges::any_of(round.departures(), dies) ||
-         std::ranges::any_of(round.commands(), &pb::Command::has_evict);
-}
-
-// Whether the last of the others in their run has just been declared dead, and nothing ties them to
-// any of those.
-bool HaveJoinedKilledRun(const std::vector<pb::WorkerRecord*>& trainers,
-                         const pb::LedgerState& state) {
-  Version joined = state.version();
-  uint64_t lowest_turn = UINT64_MAX;
-  std::set<std::string> stems;
-  for (const pb::WorkerRecord* trainer : trainers) {
-    if (trainer->part().new_since() == 0 || trainer->part().in_pass()) return false;
-    joined = std::min(joined, trainer->part().new_since());
-    lowest_turn = std::min(lowest_turn, trainer->part().turn());
-    if (!trainer->default_name()) stems.insert(WithoutDigits(trainer->name()));
-  }
-  bool is_ahead = false;
-  bool has_just_died = false;
-  for (const pb::WorkerRecord& other : state.workers()) {
-    if (!HasGone(other) || !TookPartInRun(other, state)) continue;
-    const bool is_dead = other.state() == pb::WorkerRecord::DEAD && !other.rolled_back();
-    const Version last_sign = is_dead ? other.part().active_version() : other.gone_version();
-    if (last_sign > joined || stems.contains(WithoutDigits(other.name()))) return false;
-    is_ahead = is_ahead || other.part().turn() > lowest_turn;
-    has_just_died = has_just_died || other.gone_version() == state.version();
-  }
-  return is_ahead && has_just_died;
 }
 
 }  // namespace
@@ -293,9 +259,7 @@ void JoinFleet(const Ledger& ledger, pb::LedgerState& state, pb::WorkerRecord& w
   }
 
   pb::FleetPart& part = *worker.mutable_part();
-  part.clear_new_since();
   if (!resumes && !TookPartInRun(worker, state)) {
-    if (state.rules() >= kRulesWithKilledRuns) part.set_new_since(state.version());
     part.set_turn(is_young() ? fleet.first_turn() : FrontOf(fleet));
     part.set_first_turn(part.turn());
   }
@@ -308,31 +272,6 @@ void NoteParking(const pb::LedgerState& state, pb::WorkerRecord& worker) {
   if (worker.has_part() && !worker.part().has_parked_millis() &&
       Trains(worker, worker.part(), state))
     worker.mutable_part()->set_parked_millis(state.pins().millis());
-}
-
-void EndKilledRun(const Ledger& ledger, pb::LedgerState& state, const pb::Manifest& round) {
-  if (state.rules() < kRulesWithKilledRuns || !HasDeath(round)) return;
-  std::vector<pb::WorkerRecord*> trainers;
-  for (pb::WorkerRecord& worker : *state.mutable_workers()) {
-    if (!HasGone(worker) && Trains(worker, worker.part(), state)) trainers.push_back(&worker);
-  }
-  if (!HaveJoinedKilledRun(trainers, state)) return;
-
-  pb::FleetRecord& fleet = *state.mutable_fleet();
-  const uint64_t first = FrontOf(fleet);
-  fleet.set_first_turn(first);
-  fleet.set_began_unix_millis(round.unix_millis());
-  // The steps that they have taken count as the new run's first, for those of its ranks that lag.
-  uint64_t front = first;
-  for (pb::WorkerRecord* trainer : trainers) {
-    pb::FleetPart& part = *trainer->mutable_part();
-    part.set_turn(first + part.turn() - std::min(part.first_turn(), part.turn()));
-    part.set_first_turn(first);
-    front = std::max(front, part.turn());
-  }
-  if (front == first) return;
-  Insert(*fleet.mutable_spans(), fleet.spans_size(), FleetDraft(ledger).Present(), front);
-  if (fleet.spans_size() > kSpansKept) MergeMostAlike(*fleet.mutable_spans());
 }
 
 void RestoreFleet(pb::LedgerState& state, const pb::LedgerState& saved) {
@@ -355,7 +294,6 @@ void RestoreTurn(const pb::LedgerState& state, pb::WorkerRecord& worker,
   part.set_turn(saved.part().turn());
   part.set_first_turn(saved.part().first_turn());
   part.set_in_pass(saved.part().in_pass());
-  part.clear_new_since();
 }
 
 }  // namespace paceline

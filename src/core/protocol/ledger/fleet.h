@@ -21,11 +21,10 @@ class FleetDraft {
   double Add(const pb::Manifest& round);
   // `state` is the ledger's.
   void MoveInto(pb::LedgerState& state) &&;
-  // At least one of those that train must have a step.
-  pb::FleetRecord::Span Present() const;
 
  private:
   uint64_t TakeTurn(const pb::Step& step, pb::FleetPart& part, uint64_t& front);
+  pb::FleetRecord::Span Present() const;
 
   const Ledger& ledger_;
   pb::FleetRecord fleet_;
@@ -39,10 +38,6 @@ bool HasIdledSince(double progress, int64_t millis, const pb::LedgerState& state
 void JoinFleet(const Ledger& ledger, pb::LedgerState& state, pb::WorkerRecord& worker,
                const pb::Join& join, int64_t unix_millis);
 void NoteParking(const pb::LedgerState& state, pb::WorkerRecord& worker);
-// Call it once a round's deaths and joins are applied. Those that joined after the last sign of
-// life from any other worker of the run would have begun their own, had the job known. They do so
-// now.
-void EndKilledRun(const Ledger& ledger, pb::LedgerState& state, const pb::Manifest& round);
 
 // Takes the fleet back to a checkpoint's, and every worker to its first turn,
 void RestoreFleet(pb::LedgerState& state, const pb::LedgerState& saved);

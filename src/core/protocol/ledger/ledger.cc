@@ -160,7 +160,6 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
   }
   if (manifest.has_auto_bound()) MoveBound(manifest.auto_bound());
   ApplyCommands(manifest, effect);
-  EndKilledRun(*this, state_, manifest);
   MeasureClocks();
   AwaitOnlyInLockstep();
   OpenSeats(state_, InLockstep());
