@@ -1,11 +1,11 @@
-# An evicted worker could not close while the job was down
+# An evicted worker cannot close while the job is down
 
-Found by an independent test of the fixes. In 0.8.0 its `close()` waited for nothing.
+Found by an independent test of the fixes. It is open. In 0.8.0 its `close()` waited for nothing.
 
-**Cause.** A dead worker now gives up its seats and reports its end, so that a rollback can name it. It waited for that without limit.
+**Cause.** A dead worker gives up its seats and reports its end, so that a rollback can name it. It waits for that until `close()`'s timeout.
 
-**Fix.** It has no step to settle, so it waits 10 s at most, and not at all if no coordinator can be reached. It then says on standard error that the job may take it for killed.
-
-**Cost.** As after a kill, its barriers then wait for `idle_timeout`, and a later rollback does not name it as ended.
+**What failed.** It waited 10 s at most, and not at all if no coordinator could be reached.
+A later rollback then [lost its batches in silence](rollback_misses_a_worker_that_closed_in_an_outage.md), which is worse, so that was undone.
+A worker cannot tell a job that restarts from one that stays down.
 
 **Test.** `tests/bugs/47-waits/evicted_worker_cannot_close_while_the_job_is_down.py`.

@@ -68,30 +68,6 @@ void ThrowForUnseenDrops(Worker::State& worker) {
                                 fmt::join(causes, "; "), fmt::join(clocks, ", ")));
 }
 
-void LeaveJob(Worker::State& worker, Deadline deadline) {
-  constexpr std::string_view kWhat = "to leave the job";
-  Driver& driver = worker.driver;
-  const auto has_left = [&](Session& session) {
-    Membership& membership = session.membership();
-    if (worker.told_replaced) return true;
-    worker.ThrowIfReplaced(membership);
-    if (!std::exchange(worker.closing, true)) {
-      worker.closes_dead = membership.HasLostPlace();
-      membership.Leave();
-    }
-    const pb::WorkerRecord& record = session.view().worker();
-    const bool holds_seats = record.session() == driver.config().session && IsSeated(record);
-    return membership.state() == Membership::State::kLeft && !session.Withdrawing() && !holds_seats;
-  };
-  driver.Await(kWhat, deadline, [&](Session& session) {
-    return has_left(session) || (worker.closes_dead && !session.Withdrawing());
-  });
-  // A dead worker has no step to settle and no clock to release. It only has its end to report.
-  if (driver.stopped() || driver.AwaitIfUp(kWhat, deadline, kLeaveTimeout, has_left)) return;
-  driver.Log("the job may not hear that this worker has closed, and then takes it for killed: " +
-             driver.Obstacle());
-}
-
 }  // namespace
 
 // A coordinator could not even parse a message with a name that is not UTF-8.
@@ -325,7 +301,16 @@ void Worker::close(Timeout timeout) {
   State& worker = *state_;
   const Deadline deadline = DeadlineAfter(timeout);
   worker.EndVisit(deadline);
-  LeaveJob(worker, deadline);
+  // A dead worker waits too: a rollback must know that it has ended.
+  worker.driver.Await("to leave the job", deadline, [&](Session& session) {
+    Membership& membership = session.membership();
+    if (worker.told_replaced) return true;
+    worker.ThrowIfReplaced(membership);
+    if (!std::exchange(worker.closing, true)) membership.Leave();
+    const pb::WorkerRecord& record = session.view().worker();
+    const bool holds_seats = record.session() == worker.driver.config().session && IsSeated(record);
+    return membership.state() == Membership::State::kLeft && !session.Withdrawing() && !holds_seats;
+  });
   worker.driver.Stop();
   ThrowForUnseenDrops(worker);
 }

@@ -88,7 +88,6 @@ struct Worker::State {
   uint64_t finished_examples = 0;
   int pauses = 0;
   bool closing = false;
-  bool closes_dead = false;  // It had lost its place in the job by then.
   bool told_replaced = false;
   bool told_stopped = false;
   std::optional<pb::Command> unfinished_stop;  // Its repeat must not count as another stop.

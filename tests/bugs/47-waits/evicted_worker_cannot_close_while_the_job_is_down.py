@@ -8,6 +8,7 @@ Needs: an ordinary fault
 Promise: close() waits for the worker's steps and releases its clock, and this worker has neither
 """
 
+# Open: hang. It waits to report its end, which a rollback must know.
 # Variants: --barrier --frozen
 import os
 import signal
