@@ -16,6 +16,7 @@ MEETING_SECONDS = 1.5
 
 class Wanderer(Client):
     met = 0  # Meetings are numbered by the time, so that a new process knows the next.
+    has_cleared = False  # Until then, an older stop may yet be extended to it.
     has_stray_stop = False  # It timed out under another, so it may be cleared before it comes.
 
     def loop(self):
@@ -26,7 +27,7 @@ class Wanderer(Client):
             self.wander()
             self.worker.clear_stop()
             self.record("stop_cleared", stray=self.has_stray_stop)
-            self.has_stray_stop = False
+            self.has_cleared, self.has_stray_stop = True, False
 
     def take_step(self, step, stream, parts):
         self.record("begin", clock=step.clock, bound=step.bound)
@@ -94,7 +95,7 @@ class Wanderer(Client):
                 raise
             self.record("stop_refused", stopped=self.worker.stopped)
         except paceline.Unavailable:
-            self.has_stray_stop = self.worker.stopped
+            self.has_stray_stop = self.worker.stopped or not self.has_cleared
 
     def prefetch(self):
         # The judge takes the reads of even lanes for a shard's own rows, unmended.

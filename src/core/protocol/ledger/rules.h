@@ -80,9 +80,6 @@ constexpr uint32_t kRulesWithExportableNames = 9;
 constexpr uint32_t kRulesWithLedBuffers = 9;
 // After a rollback, all workers rejoin at one clock, however far some had skipped.
 constexpr uint32_t kRulesWithEvenRejoins = 9;
-// Workers that joined a run whose ranks had been killed begin their own, once those are declared
-// dead.
-constexpr uint32_t kRulesWithKilledRuns = 10;
 // A change of rate that is still ahead stays so through a rollback, and through many later changes.
 constexpr uint32_t kRulesWithPendingRates = 10;
 constexpr uint32_t kRules = 10;
