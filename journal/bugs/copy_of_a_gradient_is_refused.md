@@ -4,8 +4,6 @@
 
 **Cause.** Those reads are not heard, so the copy looked like [a replacement](replaced_gradient_keeps_its_batches.md).
 
-**Fix.** A tensor with the gradient's very values is a copy. Plain zeros count as one only if the script has copied that gradient before.
-
-**Left.** Other values that are computed from such a copy are refused, and a first such copy of plain zeros clears the gradient. `clone()` is heard.
+**Fix.** The fix for replacements is undone. Telling a copy by its values was tried first, and missed plain zeros and values that are computed from a copy.
 
 **Test.** `test_a_copy_that_is_not_heard_clears_nothing`.

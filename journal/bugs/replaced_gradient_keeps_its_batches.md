@@ -1,12 +1,11 @@
-# A replaced gradient kept a group's batches
+# A replaced gradient keeps a group's batches
 
-Found by an independent test of the fixes, before their release. Amid a group, `p.grad = zeros_like(p)` did not drop the earlier batches.
+Found by an independent test of the fixes, before their release. It is open. Amid a group, `p.grad = zeros_like(p)` does not drop the earlier batches.
 
-**Cause.** A tensor that replaces a gradient may have been computed from it. Telling zeros by their values alone [was tried, and lost gradients](adding_a_zero_gradient_drops_the_groups_batches.md).
+**Cause.** A tensor that replaces a gradient may have been computed from it. Telling zeros by their values [was tried, and lost gradients](adding_a_zero_gradient_drops_the_groups_batches.md).
 
-**Fix.** The gradient also hears whether the script has read its values. Zeros that are assigned or copied to an unread one clear it. A norm or a test for NaN is no such read.
-After a read they are a mask, which needs `own_gradients=True`.
+**A second attempt was undone** (a7cf1306, 6cedcab6). The gradient heard whether the script had read it. Zeros in an unread one's place cleared it, and other values were refused.
+But `torch.tensor(p.grad)` and `Variable(p.grad.data)` are not heard. So [copies were refused](copy_of_a_gradient_is_refused.md), as was `torch.tensor(p.grad) / 2`, or [cleared the group](copy_into_a_gradients_data_clears_its_group.md).
+Comparing values cannot mend that: such a copy of an all-zero gradient equals `zeros_like(p)`.
 
-**Wrong guess:** that any tensor in an unread gradient's place clears it. `torch.tensor(p.grad)` is not heard, so anything but zeros or [a copy](copy_of_a_gradient_is_refused.md) is refused there.
-
-**Test.** `tests/bugs/43-gradients/replaced_gradient_keeps_its_batches.py` and `tests/python/adapter/test_loop_gradients.py`.
+**Test.** `tests/bugs/43-gradients/replaced_gradient_keeps_its_batches.py`.

@@ -4,6 +4,7 @@ PyTorch drops the group's first batch. The job trains it, with no error.
 The control uses zero_().
 Promise: docs/pytorch.md: PyTorch's result, or an error
 """
+# Open: wrong answer.
 
 import torch
 

@@ -229,51 +229,6 @@ def test_other_writes_of_zeros_are_refused_as_changes(worker, zero, is_late):
         pair(worker, zeroing(zero, is_late))
 
 
-def replacing(replace):
-    def script(model, optimizer):
-        for at in threes(optimizer, range(3)):
-            if at == 1:
-                replace(model[0])
-            for each in (model[0], model[0] + model[1]):
-                (each.sum() * 10**at / 3).backward()
-
-    return script
-
-
-def zeros_after_a_look(it):
-    if it.grad.isfinite().all() and it.grad.norm() < 9:
-        it.grad = torch.zeros_like(it.grad)
-
-
-@pytest.mark.parametrize("own", [False, True])
-@pytest.mark.parametrize(
-    "replace",
-    [
-        lambda it: setattr(it, "grad", torch.zeros_like(it)),
-        lambda it: setattr(it.grad, "data", it.grad.new_zeros(2)),
-        lambda it: it.grad.copy_(torch.zeros(it.grad.shape)),
-        lambda it: it.grad.data.__setitem__(..., torch.zeros(2)),
-        zeros_after_a_look,
-    ],
-)
-def test_zeros_in_a_gradients_place_clear_it(worker, replace, own):
-    pair(worker, replacing(replace), own_gradients=own)
-
-
-@pytest.mark.parametrize(
-    ("replace", "own"),
-    [
-        (lambda it: setattr(it, "grad", it.grad * 0), False),
-        (lambda it: setattr(it, "grad", torch.ones(2)), False),
-        (lambda it: setattr(it, "grad", torch.ones(2)), True),
-        (lambda it: it.grad.copy_(torch.ones(2)), True),
-    ],
-)
-def test_other_values_in_a_gradients_place_are_refused(worker, replace, own):
-    with pytest.raises(paceline.InvalidArgument, match="overwritten" if own else "has changed"):
-        pair(worker, replacing(replace), own_gradients=own)
-
-
 def put_aside(it):
     kept, it.grad = it.grad, torch.zeros_like(it)
     it.sum().backward()
