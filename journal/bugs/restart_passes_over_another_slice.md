@@ -8,6 +8,6 @@
 
 **Cost.** In `epochs()`, a loop looks through such a source as it begins.
 
-**Left.** A loop over `range(n)` whose body draws the data looks the same in each launch, and so does a data set of the script's own class.
+**Left.** A loop over `range(n)` whose body draws the data looks the same in each launch.
 
 **Test.** `test_a_restart_trains_all_of_an_iterator_that_its_loops_share`.

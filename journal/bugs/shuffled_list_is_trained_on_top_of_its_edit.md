@@ -8,6 +8,6 @@
 
 **Cost.** In `epochs()`, each loop reads its whole list or array once more.
 
-**Left.** A restart does not know a list of batches that it has grouped anew and padded in another way, or a large `np.memmap` that it has shuffled. Those [are trained again](kill_amid_own_batches_trains_them_again.md).
+**Left.** A restart does not know a list of batches that it has grouped anew and padded in another way, or data that is [too large](digest_of_sliding_windows_stalls_each_loop.md). Those [are trained again](kill_amid_own_batches_trains_them_again.md).
 
 **Test.** The script of this name, and `test_loop_digests.py`.

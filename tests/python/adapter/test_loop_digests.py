@@ -1,14 +1,14 @@
 """A digest tells other data, or says that it cannot. No batch makes it fail."""
 
 import dataclasses
-from collections import UserDict, deque
+from collections import UserDict, UserList, deque
 from pathlib import Path
 
 import numpy as np
 import pytest
 import torch
 from torch.nn.utils.rnn import pad_sequence
-from torch.utils.data import DataLoader, Subset, TensorDataset
+from torch.utils.data import ConcatDataset, DataLoader, Subset, TensorDataset
 
 from paceline.torch.loop import digests
 
@@ -62,3 +62,10 @@ def padded(order):
 def test_a_large_source_is_known_in_any_order(make):
     first, again = (digests.of_source(make(torch.randperm(5000))) for _ in range(2))
     assert first == again != digests.of_source(make(torch.arange(1, 5001)))
+
+
+def test_data_that_it_does_not_read_has_no_digest(tmp_path):
+    mapped = np.memmap(tmp_path / "holes", np.uint8, "w+", shape=(2**19, 2**10))
+    for data in mapped, torch.from_numpy(mapped), [0] * 2**21, ConcatDataset([UserList([1])]):
+        assert digests.of_source(DataLoader(data)) is None
+    assert digests.of_source(DataLoader(Subset(mapped, [1, 2]))) is not None

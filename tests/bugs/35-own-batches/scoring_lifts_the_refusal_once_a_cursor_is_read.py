@@ -1,0 +1,61 @@
+"""A script reads worker.cursor at its top, for a later loop. It trains passes, scores in steps()
+after each, and stops once the score is good. A restart sees later weights after the pass that it
+skips, stops, and ends well, with the second pass half trained.
+
+With --control the script does not read the cursor, and the restart is refused.
+Kind: lost data, in silence
+Promise: CHANGELOG.md: "A script is refused if it ends after a skipped pass that an unfinished run
+  has trained on from".
+Cause: d8eea5bd reopens it. SkippedPasses.close_loop takes the refusal back after any loop over own
+  batches if _bookmark.is_used, also one that had batches and only scored them.
+"""
+
+# Open: lost data.
+import os
+import signal
+
+import torch
+
+import paceline
+import paceline.torch as pt
+
+import forks
+import verdict
+
+
+def launch(job, dies, refused):
+    model = torch.nn.ParameterDict({"w": torch.zeros(1)})
+    try:
+        with paceline.connect(job, "trainer") as worker:
+            optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
+            if not verdict.CONTROL:
+                print("the cursor is", worker.cursor)
+            for name in "abc":
+                shared = paceline.Pass(name, 8, 1, fingerprint="data")
+                for at, _ in enumerate(optimizer.steps(shared)):
+                    (-model["w"].sum()).backward()
+                    if dies and (name, at) == ("b", 4):
+                        os.kill(os.getpid(), signal.SIGKILL)
+                    optimizer.step()
+                for _ in optimizer.steps(range(2)):
+                    score = model["w"].item()
+                    optimizer.skip()
+                if score > 9:
+                    break
+    except paceline.InvalidArgument as error:
+        print("refused:", error)
+        refused.set()
+
+
+def main():
+    refused = forks.mp.Event()
+    with paceline.local_cluster(1, replicas=1, mode="lockstep") as job:
+        forks.start(launch, job, True, refused).join()
+        verdict.need(not refused.is_set(), "the first launch")
+        forks.finish(forks.start(launch, job, False, refused))
+        steps = paceline.observe(job).read({"w": None})["w"].item()
+    print(f"one process takes 16 steps. The job has {steps}, and refused: {refused.is_set()}")
+    return steps != 16 and not refused.is_set()
+
+
+verdict.conclude(main)
