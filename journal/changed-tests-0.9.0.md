@@ -81,3 +81,8 @@ Still looser than they were:
 - The two tests of schedules that 0.3.0 recorded. `OldSchedule.is_named` does not accept the number that 0.3.0 gave a later schedule, so that one may begin again.
 - The barrier in `test_fresh_towers.py`, and the long `silent_timeout` of many tests. Without them, a busy machine decides the result.
 - Nine of the 30 scripts. Most use loads, counts or growing files that are now refused or stay local. `restart_early_in_pass_loses_schedule` depends on pace.
+
+## The stricter checks were read too
+
+A further reader found the audit's rules for cursors and ageing, the simulator's for stops and the programs' for ended ranks as strict or stricter.
+The audit's new rule for refused stops could have blamed a late joiner whose first stop timed out, and now allows for that.

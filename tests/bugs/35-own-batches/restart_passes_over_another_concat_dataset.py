@@ -4,7 +4,8 @@ trained. --stack gives a StackDataset, and --series a pandas Series.
 
 With --control the shards are joined into one TensorDataset.
 Kind: lost data, in silence. 0.8.0 trains every item.
-Promise: docs/pytorch.md: a restart knows "a DataLoader with one of PyTorch's samplers by a digest of
+Promise: docs/pytorch.md: a restart knows "a DataLoader with one of PyTorch's samplers by a digest
+  of
   its rows", and takes only "a data set of your own class to be the same". "Other data is trained".
 Cause: digests._of_data gives 0 for PyTorch's ConcatDataset and StackDataset, and for pandas.
 """

@@ -1,0 +1,62 @@
+"""Rank 1 of two dies, and its restart makes the optimizer with the present rate, as from a
+checkpoint of its own. From the next change by ReduceLROnPlateau on, the ranks have unlike rates.
+
+The control names the first rate again.
+Promise: docs/pytorch.md: "the job saves `state`, the rates and the schedulers, and all workers get
+them", in proportion to a new rate "unless it is the very rate that they had reached"
+Cause: the restarted rank keeps the reached rate as its paceline_named_lr. Renaming's exception
+lasts only while the saved rate equals that, so each later epoch's end scales the other's rates.
+Kind: wrong answer, in silence
+"""
+# Open: a rate that a launch names anew scales the saved ones.
+
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import torch
+
+import paceline
+import paceline.torch as pt
+
+import verdict
+
+
+def rank(job, folder, lr, dies_in):
+    model, own = torch.nn.ParameterList([torch.zeros(1)]), int(os.environ["RANK"])
+    with paceline.connect(job) as worker:
+        optimizer = pt.Optimizer(torch.optim.SGD(model, lr), model, worker)
+        plateau = torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer, factor=0.5, patience=0)
+        for epoch in optimizer.epochs("run", 5):
+            if epoch == dies_in:
+                os._exit(0)
+            (folder / f"{own} {epoch}").write_text(str(optimizer.param_groups[0]["lr"]))
+            with worker.paused():  # As if epochs took longer than a restart.
+                while not (folder / f"{1 - own} {epoch}").exists():
+                    time.sleep(0.05)
+            for _ in optimizer.steps(range(4)):
+                (-model[0].sum()).backward()
+                optimizer.step()
+            plateau.step(1.0)
+
+
+def main(job, scratch, control):
+    def start(own, lr, dies_in):
+        command = [sys.executable, __file__, "rank", job, scratch, str(lr), str(dies_in)]
+        return subprocess.Popen(command, env=os.environ | {"RANK": own, "WORLD_SIZE": "2"})
+
+    first = start("0", 1, -1)
+    start("1", 1, 2).wait()
+    assert not start("1", 1 if control else 0.5, -1).wait()
+    assert not first.wait()
+    rates = [[float((scratch / f"{own} {at}").read_text()) for at in range(5)] for own in "01"]
+    print("each rank's rates by epoch:", rates)
+    return rates != [[1, 1, 0.5, 0.25, 0.125]] * 2
+
+
+if sys.argv[1:2] == ["rank"]:
+    rank(sys.argv[2], Path(sys.argv[3]), float(sys.argv[4]), int(sys.argv[5]))
+else:
+    verdict.conclude(verdict.on_cluster, main)
