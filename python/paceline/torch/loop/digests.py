@@ -24,8 +24,15 @@ _ELEMENTS, _MEMBERS = 2**22, 2**12  # That are taken at a time.
 _COLUMNS = np.unique((1.3 ** np.arange(80)).astype(np.int64)) - 1
 _DEEPEST = 8
 _MOST_BYTES, _MOST_VALUES = 2**28, 2**20
-_HELD = list | tuple | range | deque | Tensor | np.ndarray
-_COLLECTIONS = set, frozenset, dict, type({}.keys()), type({}.values()), type({}.items())
+_HELD: Any = list | tuple | range | deque | Tensor | np.ndarray
+_COLLECTIONS: tuple[type, ...] = (
+    set,
+    frozenset,
+    dict,
+    type({}.keys()),
+    type({}.values()),
+    type({}.items()),
+)
 _MASK = 2**64 - 1
 _INTEGERS = {1: torch.int8, 2: torch.int16, 4: torch.int32}
 
