@@ -34,7 +34,6 @@ class Cut:
 
     items: int = 0
     batch: Any | None = None
-    is_whole: bool = False
     needs_items: bool = True  # It ends only because the items do.
     faults: list[Fault] = field(default_factory=list)
 
@@ -101,7 +100,7 @@ class Cutter:
                 slices.append(examples[first:last])
                 first_file, room = first_file or stretch.opened.file, room - (last - first)
             if room <= 0 or end < stretch.end:
-                cut.is_whole, cut.needs_items = True, False
+                cut.needs_items = False
                 break
         return cut, slices, first_file
 

@@ -181,7 +181,8 @@ class FileFeed(Feed):
         return round(unsaved) > self._taken + cut.items
 
     def _hands_out(self, cut: Cut) -> bool:
-        return cut.batch is not None and (cut.is_whole or not self._options.drop_last)
+        """One that is short since the next file does not fit it is not the last."""
+        return cut.batch is not None and not (cut.needs_items and self._options.drop_last)
 
     def _offer(self, step: Step, items: int) -> int:
         return offer_at_least(step, self._taken + items, self._timeout) - self._taken

@@ -26,8 +26,9 @@ class FilePass:
     A batch has at most `batch` examples: a pyarrow.Table with `columns` for Parquet, or a list of
     lines for text, without each file's first if that is a `header`. A seed as `shuffle` mixes the
     files, their row groups, and the rows of each. When all is trained, the loop ends once no new
-    file has come for `wait` seconds. With `drop_last`, what is left after the whole batches is
-    skipped. A file that cannot be trained is named, and the others go on.
+    file has come for `wait` seconds. With `drop_last`, a short batch at the end is skipped. One
+    that ends where the next file's types do not fit is still given. A file that cannot be trained
+    is named, and the others go on.
 
     A file is known by its bytes, so it must appear whole and never change. Other bytes at a known
     path are set aside, unless `reuse_paths` says that they are new data.

@@ -3,7 +3,6 @@ them. drop_last then skips the end of each file, with no word. In the control al
 
 Promise: docs/data.md: each row is trained once, but for a last short batch.
 """
-# Open: a batch that ends with its file is taken for the last one.
 
 import pyarrow as pa
 import pyarrow.parquet as pq
