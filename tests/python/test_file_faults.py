@@ -134,6 +134,20 @@ def test_decimals_are_not_rounded_to_share_a_batch(nest):
     assert parquet.Parquet.join([floats, exact]) is None
 
 
+@pytest.mark.parametrize("nest", [lambda it: it, lambda it: [it], lambda it: {"in": it}])
+def test_times_share_a_batch_only_if_they_keep_their_hours(nest):
+    def joins(*zones):
+        kinds = [pa.timestamp("us", zone) for zone in zones]
+        tables = [pa.table({"at": [nest(pa.scalar(0, kind))]}) for kind in kinds]
+        return parquet.Parquet.join(tables) is not None
+
+    assert joins("UTC", "+00:00", None, "Etc/UTC")
+    assert joins("+02:00", "+02:00")
+    assert not joins("+02:00", "+01:00")
+    assert not joins(None, "+02:00")
+    assert not joins("+02:00", "UTC")
+
+
 @pytest.mark.parametrize(("year", "unit"), [(2026, "ns"), (9999, "us")])
 def test_only_its_times_decide_the_unit_of_a_nested_column(tmp_path, year, unit):
     kind = pa.struct({"at": pa.timestamp("us"), "price": pa.float64()})

@@ -10,6 +10,7 @@ from paceline._errors import Error
 from paceline._files.data_file import DataFile, Pulse, Unusable
 
 _CHECKED_ROWS = 1 << 14
+_NAMES_OF_UTC = {"Etc/UTC", "GMT", "Etc/GMT", "Z", "+00:00"}
 
 
 def arrow() -> Any:
@@ -204,15 +205,24 @@ def _roomy(field: Any) -> Any:
     return field.with_type(views.get(str(kind), kind))
 
 
-def _counts_time(kind: Any, other: Any) -> bool:
-    """pyarrow casts between numbers and times, though nothing gives the number's unit."""
+def _changes_time(kind: Any, other: Any) -> bool:
+    """pyarrow casts a number to a time though nothing gives its unit, and a time to another zone,
+    in which it has another hour."""
     types = arrow().types
     if types.is_struct(kind) and types.is_struct(other):
         named = {each.name: each.type for each in other}
-        return any(_counts_time(it.type, named[it.name]) for it in kind if it.name in named)
+        return any(_changes_time(it.type, named[it.name]) for it in kind if it.name in named)
     if kind.num_fields and other.num_fields:
-        return _counts_time(kind.field(0).type, other.field(0).type)
+        return _changes_time(kind.field(0).type, other.field(0).type)
+    if types.is_temporal(kind) and types.is_temporal(other):
+        return _zone_of(kind) != _zone_of(other)
     return bool(types.is_integer(kind) and types.is_temporal(other))
+
+
+def _zone_of(kind: Any) -> str:
+    """A time with no zone keeps its hour in UTC."""
+    zone: str = getattr(kind, "tz", None) or "UTC"
+    return "UTC" if zone in _NAMES_OF_UTC else zone
 
 
 def _alike(tables: Sequence[Any]) -> Iterator[Any]:
@@ -230,6 +240,6 @@ def _alike(tables: Sequence[Any]) -> Iterator[Any]:
             values = _cast(column, plain)
             columns[name] = _cast(values, kind)
             is_same = kind == plain or _cast(columns[name], plain).equals(values)
-            if not is_same or _counts_time(kind, plain) or _counts_time(plain, kind):
+            if not is_same or _changes_time(kind, plain) or _changes_time(plain, kind):
                 raise pa.ArrowInvalid(f"column {name!r} does not fit {kind}")
         yield pa.table(columns)

@@ -4,7 +4,6 @@ on where the batch was cut. In the control no batch spans them.
 
 Promise: docs/data-sources.md (Files): types are reconciled only without changing a value.
 """
-# Open: to end the batch with its file loses rows under drop_last.
 
 from datetime import datetime
 
