@@ -6,7 +6,7 @@
 
 **Fix.** In `epochs()`, a worker takes a digest of each batch of a stream, and records them as it comes to a named edit. A restart draws batches and leaves them out while they match. From the first that differs, it trains.
 
-**Cost.** A digest for each batch, and about 21 bytes for each in the job's records.
+**Cost.** A digest for each batch, and about 23 bytes for each in the job's records.
 
 **Left.** Batches that differ, or that hold other objects, [are trained again](kill_amid_own_batches_trains_them_again.md).
 

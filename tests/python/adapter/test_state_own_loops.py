@@ -162,11 +162,28 @@ def test_a_restart_knows_the_same_rows_in_other_batches(job):
     for order in torch.arange(12), torch.arange(12).roll(1):
         with state_support.launch(job) as (model, optimizer):
             for _ in optimizer.epochs("run", 1):
-                state_support.train(model, optimizer, order.split(5))
+                state_support.train(model, optimizer, torch.utils.data.DataLoader(order, 5))
                 with optimizer.editing("decay"):
                     state_support.halve(model)
                 raise state_support.Crash
     assert state_support.in_job(job) == [0.5] * 12
+
+
+def test_a_loop_that_was_left_is_known_only_in_the_same_order(job):
+    for order, crashes in ([0, 1, 2, 3], True), ([0, 1, 2, 3], True), ([3, 2, 1, 0], False):
+        model = torch.nn.ParameterList([torch.zeros(4)])
+        with suppress(CrashError), paceline.connect(job, "w") as worker:
+            optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
+            for _ in optimizer.epochs("run", 1):
+                for part in 0, 2:
+                    for item in islice(optimizer.steps(order[part:]), 2):
+                        (-model[0][item]).backward()
+                        optimizer.step()
+                    with optimizer.editing(f"clamp {part}"):
+                        model[0].data.clamp_(max=9)
+                    if crashes:
+                        raise CrashError
+    assert paceline.observe(job).read({"0": None})["0"].tolist() == [2, 2, 1, 1]
 
 
 def test_restarted_ranks_pass_over_their_streams(job):

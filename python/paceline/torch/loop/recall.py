@@ -4,7 +4,7 @@ from typing import Any
 
 from paceline._batch_loop import BatchLoop
 from paceline.torch.loop import digests
-from paceline.torch.loop.sizes import begins_afresh
+from paceline.torch.loop.sizes import begins_afresh, length_of
 
 _MOST_BATCHES = 2**20  # Of a stream's loop. Later ones are trained again.
 
@@ -14,16 +14,19 @@ class Recall:
 
     def __init__(self, batches: Any, loop: BatchLoop) -> None:
         self._loop, self._is_stream = loop, not begins_afresh(batches)
-        self._whole = None if self._is_stream else digests.of_source(batches)
-        self._passed: list[int] = []
-        self._drawn: dict[int, int | None] = {}  # By their numbers in the stream.
+        self._source = digests.Digests() if self._is_stream else digests.of_source(batches)
+        self._length = length_of(batches) if self._source.in_any_order else None
+        self._passed: list[str] = []
+        self._drawn: dict[int, str | None] = {}  # By their numbers in the stream.
         if self._is_stream:
             loop.before_hand_out = self._note
 
     def pass_over(self, earlier: dict[str, Any]) -> bool:
         """`earlier` is what had() gave, if the job has that. True if the loop is to end at once."""
         if not self._is_stream:
-            return not earlier or (self._whole is not None and earlier.get("whole") == self._whole)
+            if (whole := earlier.get("whole")) is not None and whole in self._source:
+                self._passed.append(whole)
+            return bool(self._passed)
         for digest in earlier.get("batches", ()):
             if digest is None or not self._loop.pass_over(digests.of_batch, digest):
                 return False
@@ -33,12 +36,17 @@ class Recall:
     def had(self, has_run_out: bool) -> dict[str, Any]:
         """As the loop closes."""
         if not self._is_stream:
-            return {"whole": self._whole}
+            return {"whole": self._passed[0] if self._passed else self._of_source(has_run_out)}
         self._loop.before_hand_out = None
         left = self._loop.unpushed_numbers()
         batches = [*self._passed, *(it for at, it in sorted(self._drawn.items()) if at not in left)]
         was_left = not has_run_out and len(self._drawn) < _MOST_BATCHES
         return {"batches": batches, "was_left": was_left}
+
+    def _of_source(self, has_run_out: bool) -> str | None:
+        """A loop that is left early would have had other rows in another order."""
+        has_had_all = has_run_out or self._loop.batches_used() == self._length
+        return self._source.in_any_order if has_had_all else self._source.in_order
 
     def _note(self, number: int, batch: Any) -> None:
         if len(self._drawn) < _MOST_BATCHES:

@@ -1,0 +1,11 @@
+# A restart took other one-hot rows for the same
+
+**Found by** an independent test of the fixes, before their release. A restart passed over the first batches of a stream, though they had other rows.
+
+**Cause.** To be fast, the digest knew a row by its sum and a few of its columns.
+
+**Fix.** It is a SHA-256 of every byte, with types and shapes.
+
+**Cost.** In `epochs()`, each batch of a stream is copied to the host and hashed. To bound that, a batch of over 16 MiB has no digest, and [is trained again](kill_amid_own_batches_trains_them_again.md).
+
+**Test.** The script of this name, and `test_loop_digests.py`.
