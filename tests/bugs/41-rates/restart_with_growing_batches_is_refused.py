@@ -1,13 +1,13 @@
 """A script doubles its batch in the third epoch, and its LambdaLR scales the rate with the batch.
 After a crash in that epoch, the unchanged script is refused.
 
-The control does not crash.
+With --top it crashes before that epoch's loop. The control does not crash.
 Promise: docs/pytorch.md: "A restarted script finds its place again"
 Cause: Driven.count_in() sees a size that no epoch's end has saved, and has_other_formula() calls
 the function with this epoch's variables.
 Kind: needless error
 """
-# Open: a formula that follows the batch looks like one that was resized.
+# Variants: --top
 
 import contextlib
 import sys

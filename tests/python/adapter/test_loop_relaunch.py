@@ -87,3 +87,26 @@ def test_the_first_epoch_takes_another_batch_and_schedule(job):
     launch(job, cosine(6), dies_at=1)
     moves = launch(job, cosine(12), batch=lambda _: 1)
     assert moves == pytest.approx(plain(cosine(12), 1.0, 12)[2:], abs=1e-5)
+
+
+@pytest.mark.parametrize("dies_in", [1, 2])
+@pytest.mark.parametrize("grows_at", ["top", "end"])
+def test_a_formula_may_follow_a_growing_batch(job, grows_at, dies_in):
+    def run(name, dies_in=None):
+        model, rates, state = torch.nn.ParameterList([torch.zeros(1)]), [], {"batch": 1}
+        with contextlib.suppress(MemoryError), paceline.connect(job) as worker:
+            optimizer = pt.Optimizer(torch.optim.SGD(model, 1.0), model, worker)
+            warm_up = schedulers.LambdaLR(optimizer, lambda step: step / 20 * state["batch"])
+            for epoch in optimizer.epochs(name, 3, state if grows_at == "end" else None):
+                state["batch"] = 2**epoch if grows_at == "top" else state["batch"]
+                if epoch == dies_in:
+                    raise MemoryError
+                data = paceline.Pass(f"{name} {epoch}", 8, state["batch"], fingerprint="data")
+                for _ in optimizer.steps(data, scheduler=warm_up):
+                    rates.append(optimizer.param_groups[0]["lr"])
+                    model[0].sum().backward()
+                    optimizer.step()
+                state["batch"] *= 2 if grows_at == "end" else 1
+        return rates
+
+    assert run("restarted", dies_in) + run("restarted") == run("whole")

@@ -11,6 +11,7 @@ import paceline
 from paceline import _convert
 from paceline._errors import InvalidArgument
 from paceline.torch.loop.driven import Driven, rates_of, set_rates
+from paceline.torch.loop.formulas import note_formulas
 from paceline.torch.loop.groups import Groups
 from paceline.torch.loop.overriding import original_class
 from paceline.torch.loop.renaming import Renaming, bases_of
@@ -115,6 +116,8 @@ class Rates:
         self._named_clip.setdefault(NAMED_CLIP, self._wrapper.clip_norm)
         others = [each for each in self.schedulers() if each not in self._lasting]
         self._lasting += [each for each in others if id(each) not in self._passing]
+        for each in self._lasting:
+            note_formulas(each)
 
     def require_of_this_epoch(self, scheduler: Any) -> None:
         """Or of none."""
@@ -158,6 +161,7 @@ class Rates:
     def _restore_scheduler(self, scheduler: Any, state: Any, trails: Any, to: Renaming) -> None:
         own = state_of(scheduler)
         load_state(scheduler, to.states(state, own))
+        note_formulas(scheduler)
         if has_other_periods(own, state):
             self.resized.append(scheduler)
         if trails or id(scheduler) in self._driven:
