@@ -50,8 +50,8 @@ def warm(it, lr):
     return schedulers.SequentialLR(it, [schedulers.LinearLR(it, 0.1), linear(it, lr)], [3])
 
 
-def one_cycle(it, lr):
-    return schedulers.OneCycleLR(it, lr, 12, pct_start=0.4, cycle_momentum=False)
+def one_cycle(it, lr, **options):
+    return schedulers.OneCycleLR(it, lr, 12, pct_start=0.4, cycle_momentum=False, **options)
 
 
 def fixed_cycle(it, _):
@@ -67,6 +67,17 @@ def cyclic(it, lr):
 def test_a_schedule_goes_on_from_a_new_rate(job, make, dies_at):
     launch(job, make, dies_at=dies_at)
     assert launch(job, make, lr=0.1) == pytest.approx(plain(make, 0.1)[dies_at:], abs=1e-5)
+
+
+@pytest.mark.parametrize("lr", [1.0, 0.5])
+@pytest.mark.parametrize(("peak", "div_factor"), [(0.1, 25), (1.0, 2), (0.1, 2)])
+def test_a_cycle_goes_on_along_its_new_curve(job, lr, peak, div_factor):
+    def make(it, _):
+        return one_cycle(it, peak, div_factor=div_factor)
+
+    launch(job, fixed_cycle, dies_at=2)
+    moves = launch(job, make, lr=lr, dies_at=3) + launch(job, make, lr=lr)
+    assert moves == pytest.approx(plain(make, lr)[2:], abs=1e-5)
 
 
 @pytest.mark.parametrize("make", [cosine(12), linear, warm])

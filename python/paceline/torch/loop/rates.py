@@ -10,6 +10,7 @@ from torch.optim.lr_scheduler import ReduceLROnPlateau
 import paceline
 from paceline import _convert
 from paceline._errors import InvalidArgument
+from paceline.torch.loop.cycles import cycled_groups, put_on_own_curve
 from paceline.torch.loop.driven import Driven, rates_of, set_rates
 from paceline.torch.loop.formulas import note_formulas
 from paceline.torch.loop.groups import Groups
@@ -141,13 +142,18 @@ class Rates:
     def restore(self, saved: Mapping[str, Any]) -> None:
         """A rate or a clip_norm that this launch has named anew replaces that of the saver."""
         options = self._tables.upgraded(self.groups, saved.get("rates", []))
+        cycled = cycled_groups(self._lasting)
         for key, each in self._by_key().items():
             if key in saved:
                 state, trails, bases = (*saved[key], options)[:3]  # Release 0.8.0 saved two.
-                self._restore_scheduler(each, state, trails, Renaming(bases, self.groups, options))
+                renaming = Renaming(bases, self.groups, options, cycled)
+                self._restore_scheduler(each, state, trails, renaming)
         if NAMED_CLIP not in saved or saved[NAMED_CLIP] == self._named_clip[NAMED_CLIP]:
             self._wrapper.clip_norm = saved.get("clip_norm", self._wrapper.clip_norm)
-        set_rates(self.groups, Renaming(options, self.groups, options).options(options))
+        renaming = Renaming(options, self.groups, options, cycled)
+        set_rates(self.groups, renaming.options(options))
+        for each in self._lasting if renaming.changes_rates() else ():
+            put_on_own_curve(each)
 
     def loaded_since(self, saved: Mapping[str, Any]) -> list[str]:
         """The keys for which the script has brought a later state, rather than other settings."""

@@ -1,7 +1,7 @@
 """Puts rates that the job has saved in proportion to those that this launch has named."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Any
 
 from paceline.torch.loop.operator_rates import NAMED
@@ -16,21 +16,32 @@ def bases_of(groups: Sequence[Options]) -> list[Options]:
 
 
 class Renaming:
-    """From the bases that were `saved` to those of `groups`. The saver had come to `reached`."""
+    """From the bases that were `saved` to those of `groups`. The saver had come to `reached`.
+
+    `cycled` has the ids of groups that begin from a cycle's rate, whatever they were made with.
+    """
 
     def __init__(
-        self, saved: Sequence[Options], groups: Sequence[Options], reached: Sequence[Options]
+        self,
+        saved: Sequence[Options],
+        groups: Sequence[Options],
+        reached: Sequence[Options],
+        cycled: Collection[int],
     ) -> None:
         self._named: dict[int, float] = {}  # By group, where it differs.
         self._bases: dict[int, tuple[float, float]] = {}
         for at, (old, new) in enumerate(zip(saved, bases_of(groups), strict=False)):
             if old.get(NAMED, new[NAMED]) != new[NAMED]:
                 self._named[at] = new[NAMED]
-                if at < len(reached) and reached[at].get("lr") == new[NAMED]:
-                    continue  # The job trains at the named rate as it is.
-                # A cycle has rates of its own, whatever the group was made with.
-                if not new.get("initial_lr") or new["initial_lr"] != old.get("initial_lr"):
-                    self._bases[at] = old[NAMED], new[NAMED]
+            if new.get("initial_lr") and new["initial_lr"] == old.get("initial_lr"):
+                continue
+            if id(groups[at]) in cycled and old.get("initial_lr") and "initial_lr" in new:
+                self._bases[at] = old["initial_lr"], new["initial_lr"]
+            elif at in self._named and (at >= len(reached) or reached[at].get("lr") != new[NAMED]):
+                self._bases[at] = old[NAMED], new[NAMED]
+
+    def changes_rates(self) -> bool:
+        return bool(self._bases)
 
     def options(self, saved: Sequence[Options]) -> list[Options]:
         return [
