@@ -4,8 +4,8 @@
 
 **Cause.** The Python loop used up any offer under its batch, though others held items that would fill it. The C++ loop and passes over files handed such an offer on.
 
-**Fix.** It skips a short offer only if that is the last of the pass, or is just what the pass's size leaves over while the others hold whole batches. Otherwise it takes none, and `take(0)` hands the items to a worker that has more.
+**Fix.** It skips a short offer only if that is the last of the pass. Otherwise it takes none, and `take(0)` hands the items to a worker that has more.
 
-**Rejected.** To skip only the very last items: an ordinary fleet's pass would take one more clock. So with unlike batch sizes, one remainder can by chance be skipped besides the last.
+**Failed.** To save a clock by also skipping what the pass's size leaves over, while others hold whole batches. That [skipped a remainder for each batch size](drop_last_skips_a_remainder_for_each_batch_size.md).
 
 **Test.** The script of this name.

@@ -73,7 +73,7 @@ class ItemFeed(Feed):
             items = _numbers(step._take(self._batch))
             return items if items.size else None
         rest = self._offered - self._taken
-        may_be_filled = 0 < rest < self._batch and not self._is_left_over(step, rest)
+        may_be_filled = 0 < rest < self._batch and not self._offers_all(step)
         items = _numbers(step._take(0 if may_be_filled else self._batch))
         self._taken += items.size
         return items if items.size == self._batch else None
@@ -87,12 +87,10 @@ class ItemFeed(Feed):
         whole = items.size // self._batch  # A short one may yet be filled up.
         return list(items[: whole * self._batch].reshape(whole, self._batch))
 
-    def _is_left_over(self, step: Step, rest: int) -> bool:
-        """Whether the offer's `rest` is the last of the pass, or just what its size leaves over."""
+    def _offers_all(self, step: Step) -> bool:
+        """What others hold can come back, and go to a worker with another batch size."""
         progress = step.pass_progress()
-        others = round((progress.total - progress.trained) * self.step_items) - self._offered
-        is_remainder = rest == self._shared.items % self._batch and others % self._batch == 0
-        return others <= 0 or is_remainder
+        return round((progress.total - progress.trained) * self.step_items) <= self._offered
 
 
 class PassLoop(Loop[Any]):

@@ -6,11 +6,10 @@ With --control its batches have 64 too.
 Kind: lost data, of less than a batch
 Needs: plain use
 Promise: docs/data.md: drop_last "skips the examples that do not fill a batch"
-Cause: ItemFeed._is_left_over (python/paceline/_pass_loop.py) takes it that what others hold will
+Cause: ItemFeed (python/paceline/_pass_loop.py) took it that what others hold would
   be trained in batches of its own size.
 """
 
-# Open: lost data.
 import contextlib
 
 import numpy as np
