@@ -2,6 +2,9 @@
 
 **Open.** Found by an independent test of the fixes for 0.9.0. `train` and `predict` split an unquoted list of one name if it has an apostrophe, as in `[Levi's 501]`.
 
-**Cause:** a word with a quote anywhere in it counts as quoted. No fix has been tried.
+**Cause:** in `IsBareWord`, a word with a quote anywhere in it counts as quoted.
+
+**Not done:** to let a bare word have apostrophes, unless it begins with `b'`. Models whose record already has format 2 were trained on the split name.
+They would score it as unseen, and take their own files for new data. So the fix needs one more stored flag for each column.
 
 **Test:** `tests/bugs/19-trainer-input/lone_name_with_an_apostrophe_is_split.py`.
