@@ -10,7 +10,6 @@ Cause: Pushers::GoOnWithout in coordinator/worker_watch.cc needs every pusher to
   even one that is leaving.
 """
 
-# Open: stall.
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
