@@ -4,7 +4,7 @@
 
 **Cause.** Python asked the job for each new name, which a closed worker cannot do.
 
-**Fix.** It takes [the table that the library knows](name_keeps_its_shape_across_a_rollback.md), which is any that was whole when the worker closed. A later one is still refused.
+**Fix.** It takes [the table that the library knows](name_keeps_its_shape_across_a_rollback.md), which was any that was whole when the worker closed. [Later ones](assign_after_close_refuses_a_later_table.md) followed.
 
 **Cost.** None.
 

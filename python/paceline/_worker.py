@@ -151,9 +151,11 @@ class Worker:
         It waits for this worker's pushes, then for its own commit, and works after close too.
         It is applied whole or not at all, and holds 1 GiB at most.
         """
-        request = Request.of_updates(self._catalog, updates, timeout)
-        seconds = _convert.seconds(timeout)
-        _native.call("worker_assign", self._handle.pointer, *request.arguments, seconds)
+        worker, seconds, catalog = self._handle.pointer, _convert.seconds(timeout), self._catalog
+        if self._has_left:  # Its own connection knows only the tables of that time.
+            catalog = Catalog("observer_table", _native.Handle("observe", os.fsencode(self.job)))
+        request = Request.of_updates(catalog, updates, timeout)
+        _native.call("worker_assign", worker, *request.arguments, seconds)
 
     def begin(self, timeout: float | None = None) -> Step:
         """Waits at the gate for one step of textbook SSP: each clock is the last plus one.

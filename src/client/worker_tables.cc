@@ -99,21 +99,27 @@ pb::Condition Encode(const Condition& given, MemberId member) {
   return condition;
 }
 
-pb::Outcome Assign(Worker::State& worker, const std::vector<Update>& updates,
-                   const std::optional<pb::Condition>& condition, Timeout timeout) {
-  const Deadline deadline = DeadlineAfter(timeout);
+// They point into `updates`, `copies` and the driver's catalog.
+std::vector<TableRows> RowsOf(Driver& driver, const std::vector<Update>& updates,
+                              const pb::Condition& condition, std::list<OwnRows>& copies) {
   std::vector<TableRows> rows;
   rows.reserve(updates.size());
-  std::list<OwnRows> copies;
   for (const Update& update : updates) {
-    rows.push_back({&SpecOf(worker.driver, update.table), update.keys, update.values});
-    if (condition && std::ranges::count(condition->added(), TableIdOf(update.table.name)) > 0) {
+    rows.push_back({&SpecOf(driver, update.table), update.keys, update.values});
+    if (std::ranges::count(condition.added(), TableIdOf(update.table.name)) > 0) {
       SumEachKey(rows.back(), copies.emplace_back());
     } else if (rows.back().spec->average() > 0) {
       // A new row's average would start at the first value of a repeated key.
       KeepLastOfEachKey(rows.back(), copies.emplace_back());
     }
   }
+  return rows;
+}
+
+pb::Outcome Assign(Worker::State& worker, const std::vector<Update>& updates,
+                   const std::optional<pb::Condition>& condition, Timeout timeout) {
+  const Deadline deadline = DeadlineAfter(timeout);
+  std::list<OwnRows> copies;
   pb::Command command;
   command.set_author(worker.driver.config().worker_name);
   if (condition) *command.mutable_condition() = *condition;
@@ -128,6 +134,7 @@ pb::Outcome Assign(Worker::State& worker, const std::vector<Update>& updates,
     }
     command.set_last_member(*worker.last_member_at_visit);
     try {
+      const std::vector<TableRows> rows = RowsOf(*visitor, updates, command.condition(), copies);
       pb::Outcome outcome = AssignRows(*visitor, rows, deadline, command);
       worker.EndVisit({});
       return outcome;
@@ -136,6 +143,7 @@ pb::Outcome Assign(Worker::State& worker, const std::vector<Update>& updates,
       throw;
     }
   }
+  const std::vector<TableRows> rows = RowsOf(worker.driver, updates, command.condition(), copies);
   worker.With([](Membership&) {});
   worker.AwaitPushes(deadline);
   const absl::Cleanup outdate = [&] { worker.epoch.Raise(); };

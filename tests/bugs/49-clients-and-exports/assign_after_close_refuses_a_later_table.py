@@ -1,6 +1,6 @@
 """assign() after close() raises "worker is closed" for a table that was declared since.
 
-With --control the table is declared before the worker closes.
+With --again it replaces one of another shape. With --control it is declared before the close.
 Kind: needless error
 Needs: plain use
 Promise: docs/python.md: assign "works after `close` too"
@@ -8,7 +8,9 @@ Cause: Catalog.find (python/paceline/_table.py) and Assign (src/client/worker_ta
   the table up in the closed connection.
 """
 
-# Open: needless error.
+# Variants: --again
+import sys
+
 import paceline
 
 import verdict
@@ -16,10 +18,13 @@ import verdict
 
 def main(job, scratch, control):
     with paceline.connect(job) as other:
-        if control:
-            other.dense("bias", 1)
+        replaces = "--again" in sys.argv and not control
+        if control or replaces:
+            other.dense("bias", 2 if replaces else 1)
         worker = paceline.connect(job)
         worker.close()
+        if replaces:
+            paceline.drop_table("bias", job)
         other.dense("bias", 1)
     try:
         worker.assign({"bias": [5]})
