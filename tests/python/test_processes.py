@@ -44,6 +44,32 @@ with paceline.connect(name="idle"), paceline.connect(name="w") as worker:
     assert errors.rstrip().endswith("KeyboardInterrupt")
 
 
+BAD_ENDS = {
+    "error": "1 / 0",
+    "status 1": "sys.exit(1)",
+    "handler": "signal.signal(15, lambda *_: sys.exit(0)); signal.raise_signal(15)",
+    "caught Ctrl-C": "try: raise KeyboardInterrupt\n    except KeyboardInterrupt: sys.exit(0)",
+}
+
+
+@pytest.mark.parametrize("end", BAD_ENDS)
+def test_a_script_that_is_cut_short_does_not_wait_for_a_job_that_is_down(up, end):
+    script = f"""
+import os, signal, sys, paceline
+with paceline.connect(name="w") as worker:
+    for step, _ in worker.steps(range(2)):
+        step.push({{worker.dense("t", 1): [1]}})
+    os.system(f'{{sys.executable}} -m paceline down >&2')
+    {BAD_ENDS[end]}
+"""
+    with up().python("-c", script, stderr=subprocess.PIPE) as process:
+        try:
+            _, errors = process.communicate(timeout=120)
+        finally:
+            process.kill()
+    assert "timed out waiting to leave the job" in errors
+
+
 def test_a_signal_handler_can_close_a_worker_that_is_waiting(up):
     cluster = up(min_workers=2)
     script = """
