@@ -1,0 +1,63 @@
+"""A rollback undoes a finished script's own batches, if it ended with no close() amid a restart.
+
+A script trains a list after a checkpoint, and all is saved. It ends with status 0 while the job is
+down for over 10 s. A later `restore --replace` is not refused and names nobody, and those batches
+are never trained again. With --control it ends once the job is back, and the rollback is refused.
+
+Kind: lost data
+Needs: an ordinary fault, and a rollback
+Promise: docs/checkpoints.md (Rolling back): a rollback that would undo the own batches of a worker
+  that has ended is refused while others run, unless --undo-ended is given
+Cause: Worker::leave() in src/client/worker.cc gives up after 10 s, so the job takes it for killed.
+"""
+
+# Open: lost data.
+import contextlib
+import subprocess
+import sys
+
+import paceline
+
+import verdict
+
+SCRIPT = """
+import sys, paceline
+worker = paceline.connect(sys.argv[1], "w")
+for step, key in worker.steps(range(5)):
+    step.push({"seen": ([key], [1])})
+print(flush=True)
+sys.stdin.read()
+"""
+
+
+def main(job, folder, control):
+    def cli(*words):
+        subprocess.run(["paceline", *words, "--job", job], check=True, stdout=subprocess.DEVNULL)
+
+    with paceline.connect(job, "other") as other:
+        other.sparse("seen", 1)
+    paceline.checkpoint(folder / "before", job)
+    command = [sys.executable, "-c", SCRIPT, job]
+    script = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    verdict.need(script.stdout.readline(), "the script trains")
+    cli("down")
+    if control:
+        cli("up")
+    script.stdin.close()
+    if not control:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            script.wait(30)
+        cli("up")
+    verdict.need(script.wait(120) == 0, "the script ends well")
+
+    other = paceline.connect(job, "other")
+    other.begin().push({"seen": ([9], [1])}).wait(120)
+    try:
+        print(paceline.restore(folder / "before", job, replace=True))
+    except paceline.Error as error:
+        print("refused:", error)
+        return False
+    return not paceline.observe(job).read({"seen": range(5)})["seen"].any()
+
+
+verdict.conclude(verdict.on_patient_cluster, main)
