@@ -4,8 +4,8 @@
 
 **Cause.** Only `close()` noted a script's end, so one without it looked killed.
 
-**Fix.** [A run](rerun_of_an_old_day_is_refused_for_good.md) is unfinished only if its latest pass is, or if its `with` block has not ended well.
+**Fix.** An orderly exit notes the end of [a run](rerun_of_an_old_day_is_refused_for_good.md) too.
 
-**Set aside.** An exit handler could note the end, but none runs in a forked child, or before a rerun in the same process.
+**What failed.** To take each run with no `with` block for ended [missed a kill between passes](restart_with_no_block_stops_early.md).
 
 **Test.** `tests/bugs/44-epoch-state/rerun_of_an_ended_script_fails_as_unfinished.py`.

@@ -4,11 +4,9 @@ restart sees no progress in the passes that it skips, and ends with no error.
 In the control it is killed amid the next pass, and the restart is refused.
 Kind: wrong answer
 Needs: ordinary fault
-Promise: docs/pytorch.md, first lines: one process's result through kills, or an error. Rule 6
-  states the limit: "decide by validation only here".
-Cause: python/paceline/torch/state/skipped_passes.py does not know that the run is unfinished.
+Promise: docs/pytorch.md, first lines: one process's result through kills, or an error.
+Cause: python/paceline/torch/state/skipped_passes.py took such a run for one that had ended.
 """
-# Open: a script that ends there without close() leaves the same records.
 
 import os
 import signal

@@ -3,6 +3,7 @@
 import subprocess
 import sys
 from contextlib import nullcontext, suppress
+from pathlib import Path
 
 import pytest
 import torch
@@ -58,6 +59,35 @@ def test_a_run_is_unfinished_until_it_has_ended_or_another_has_begun(job, how):
     with pytest.raises(paceline.InvalidArgument, match="stopped after pass 'epoch 0'"):
         run(job, [0])
     run(job, [7, 8], crash_in=8)
+    run(job, [0])
+
+
+_UNCLOSED = """
+import multiprocessing, os, sys
+from state_support import items, paceline, train, wrap
+
+def main(job, end):
+    made = wrap(paceline.connect(job, "w"))
+    for epoch in range(2):
+        train(*made, items(f"epoch {epoch}"))
+    exec(end)
+
+if sys.argv[1] == "forked":
+    multiprocessing.get_context("fork").Process(target=main, args=sys.argv[2:]).start()
+else:
+    main(*sys.argv[2:])
+"""
+
+
+@pytest.mark.parametrize("where", ["main", "forked"])
+@pytest.mark.parametrize("end", ["", "sys.exit(0)", "1 / 0", "os.kill(os.getpid(), 9)"])
+def test_a_run_with_no_close_ends_only_with_an_orderly_exit(job, where, end):
+    subprocess.run([sys.executable, "-c", _UNCLOSED, where, job, end], cwd=Path(__file__).parent)
+    assert in_job(job) == [2] * ROWS
+    refused = pytest.raises(paceline.InvalidArgument, match="stopped after pass 'epoch 0'")
+    with nullcontext() if end in ("", "sys.exit(0)") else refused:
+        run(job, [0])
+    run(job, [0, 1])
     run(job, [0])
 
 

@@ -2,6 +2,8 @@
 
 import sys
 import weakref
+from contextlib import suppress
+from multiprocessing.util import Finalize
 from typing import Any
 
 import paceline
@@ -11,15 +13,16 @@ from paceline.torch.state.edits import Gap
 from paceline.torch.state.records import Records
 
 _RUN = "run over passes"
+_SECONDS_AT_EXIT = 10.0  # The job may be down by then.
 
 # The job's last step at the end of each script's first pass. A script may have many optimizers.
 _first_ends: "weakref.WeakKeyDictionary[paceline.Worker, int]" = weakref.WeakKeyDictionary()
 
 
 class SkippedPasses:
-    """So it must not end after a pass from which a run that is known to be unfinished went on.
+    """So it must not end after a pass from which a run that is unfinished went on.
 
-    That run's latest pass is unfinished, or its worker's `with` block has not ended well.
+    That run's latest pass is unfinished, or the job has not heard its script end.
     """
 
     def __init__(self, records: Records) -> None:
@@ -29,6 +32,8 @@ class SkippedPasses:
         self._is_in_pass = self._may_only_score = False
         self._handled = sys.exc_info()[1]  # The whole launch may run in an `except` clause.
         _unsaved.watch(self)
+        # Unlike atexit, this also runs in a child that multiprocessing has forked.
+        Finalize(None, _at_exit, [weakref.ref(self)], exitpriority=0)
 
     def begin_loop(self, may_only_score: bool = False) -> None:
         self._is_in_pass, self._may_only_score = False, may_only_score
@@ -63,7 +68,8 @@ class SkippedPasses:
                 f"this script has stopped after pass '{name}', which it has skipped, but the job "
                 "has trained on from there and has not ended. A validation has seen later weights. "
                 "Loop over optimizer.epochs() and decide from its state, or under Lightning "
-                "resume with ckpt_path=",
+                "resume with ckpt_path=. If that run was whole, go through its last pass again "
+                "and close() the worker",
                 self.worker._is_in_block,
             )
             _unsaved.keep(self)
@@ -76,21 +82,32 @@ class SkippedPasses:
     def settle(self, is_leaving: bool, timeout: float | None) -> None:
         if not is_leaving:
             return
-        error = sys.exc_info()[1]  # As in a `finally`.
-        is_raising = error not in (None, self._handled)
-        if self._records.was_rolled_back or (is_raising and not _unsaved.is_good_exit(error)):
+        if self._records.was_rolled_back or self._is_failing():
             self._refusal.drop()
             return
         self.require_none_before_stop()
+        is_raising = sys.exc_info()[1] not in (None, self._handled)
         with self._records.within(timeout):
             self._end_launch(self._is_in_pass and (is_raising or self.worker.stopped))
+
+    def note_exit(self) -> None:
+        """Of a script that never closes its worker. From then on only its last pass counts."""
+        has_failed = self._is_failing() or hasattr(sys, "last_value") or self._refusal.text
+        if not (has_failed or self.worker._has_left or self.worker._is_in_block):
+            with suppress(paceline.Error), self._records.within(_SECONDS_AT_EXIT):
+                self._end_launch(is_cut_short=True)
+
+    def _is_failing(self) -> bool:
+        """Whether an error is on its way, as in a `finally`."""
+        error = sys.exc_info()[1]
+        return error not in (None, self._handled) and not _unsaved.is_good_exit(error)
 
     def _own_run(self, name: str, found: Any) -> dict[str, Any] | None:
         """A script whose first pass is a new one takes the place of any earlier run."""
         since = found["since"] if found and found["pass"] == name else _first_ends.get(self.worker)
         if since is None:
             return None
-        return {"since": since, "pass": name, "will_close": self.worker._is_in_block}
+        return {"since": since, "pass": name, "will_close": True}
 
     def _end_launch(self, is_cut_short: bool) -> None:
         records, reached, self._reached = self._records, self._reached, None
@@ -107,3 +124,8 @@ class SkippedPasses:
 
     def _is_finished(self, name: str) -> bool:
         return self._records.get(f"pass {name}") is not None
+
+
+def _at_exit(reference: "weakref.ref[SkippedPasses]") -> None:
+    if skipped := reference():
+        skipped.note_exit()
