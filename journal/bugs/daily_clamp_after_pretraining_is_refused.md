@@ -6,4 +6,8 @@
 
 **What failed.** To write the edit before a new pass [wiped finished passes](resume_at_a_later_pass_repeats_the_edit.md). To discard it [lost a daily clamp](daily_clamp_after_finished_epochs_is_discarded.md).
 
+**Considered.** To let a block pass if it changes nothing is not exact. A script may have left the clamp out because `is_done` said so. And a rank whose rows need no clamp would record the day's pass, so that another's clamp is discarded as a restart's.
+
+**What it needs.** The script must say the day, as by a name that is allowed after a finished pass.
+
 **Test.** The script of this name in tests/bugs, which is expected to fail.

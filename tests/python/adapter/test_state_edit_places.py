@@ -294,6 +294,52 @@ def test_an_edit_after_finished_epochs_that_may_be_a_new_days_is_refused(job, tm
     assert in_job(job, "steps") == [206 - (then == "decay")]
 
 
+@pytest.mark.parametrize("source", ["own", "files"])
+@pytest.mark.parametrize("case", ["lost", "changes nothing", "leads up to a pass"])
+def test_an_edit_after_a_pass_is_not_lost_once_its_launch_has_ended(job, tmp_path, source, case):
+    (folder := tmp_path / "logs").mkdir()
+
+    def run(day, crashes=False, pretrains=True):
+        if not (file := folder / f"{day}.txt").exists():
+            file.write_text(f"{day}\n" * 2)
+            os.utime(file, (0, 0))
+        with launch(job, name="w") as (model, optimizer):
+            if pretrains:
+                train(model, optimizer, items("pretrain"))
+            with optimizer.editing(repeatable=True):
+                model.steps.data.clamp_(max=100 if case == "changes nothing" else 1)
+            if case == "leads up to a pass":
+                train(model, optimizer, items("tune"))
+            files = paceline.FilePass("logs", folder, batch=1)
+            for _ in optimizer.steps(files if source == "files" else range(2)):
+                model([0]).backward()
+                optimizer.step()
+            if crashes:
+                raise Crash
+        return in_job(job, "steps")[0]
+
+    run(0, crashes=True)
+    first = run(0)
+    if source == "files":
+        assert run(0) == first
+    if case == "lost":
+        with pytest.raises(paceline.InvalidArgument, match="leave out the finished pass pretrain"):
+            run(1)
+        assert in_job(job, "steps") == [first]
+        assert run(1, pretrains=False) == 3
+    else:
+        assert run(1) == first + 2
+
+
+def test_a_rank_may_restart_after_an_edit_and_anothers_end(job):
+    for rank, crash_at in (0, None), (1, 1), (1, None):
+        with launch(job, name=f"w{rank}", rank=rank) as made:
+            train(*made, items("pretrain"))
+            reset(*made)
+            train(*made, [[0]] * 2, crash_at)
+    assert in_job(job, "steps") == [105]
+
+
 def test_a_worker_joins_own_batches_after_an_edit_whose_maker_is_there(job):
     def run(made):
         run_epochs(made, "pretrain", 1)

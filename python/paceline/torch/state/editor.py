@@ -142,6 +142,7 @@ class Editor:
         place = EditPlace(records, self.sequels, gap, self._named, self._repeated)
         # A loop that was left or stopped may yet go on, and then this was not its end.
         has_place = not (self._progress.is_open or self._is_cut_short())
+        is_after_pass = gap.is_unique and not gap.former and self._progress.epoch is None
         with mirror.aside():
             is_done = has_place and place.pin(mirror)
             if not has_place:
@@ -149,6 +150,7 @@ class Editor:
             with self._block():
                 yield is_done
                 mirror.require_same_tensors()
+                is_lost = is_done and is_after_pass and bool(mirror.changes())
                 if not is_done:
                     edit = RepeatableEdit(records, mirror, lambda: not place.is_made())
                     if not edit.write():
@@ -166,6 +168,9 @@ class Editor:
             elif self._progress.epoch is None:
                 objection = _passed_over(gap) if is_done else None
                 self.sequels.note_edit(place.record, objection, is_daily=not gap.is_unique)
+            if is_after_pass:
+                objection = _after_ended_launch(gap) if is_lost else None
+                self.sequels.reruns.note_edit_after_pass(place.record, objection)
         if not self._progress.is_open:
             self._pass_edit()
 
@@ -234,6 +239,14 @@ def _used_before(name: str) -> str:
 
 
 def _passed_over(gap: Gap) -> str:
+    return _discarded(gap, "went on with another loop")
+
+
+def _after_ended_launch(gap: Gap) -> str:
+    return _discarded(gap, "has ended, so this may be another day")
+
+
+def _discarded(gap: Gap, why: str) -> str:
     advice = (
         f"If the edit is due again, leave out the finished {gap.name}. If not, take the edit out"
         if gap.is_unique
@@ -241,5 +254,5 @@ def _passed_over(gap: Gap) -> str:
     )
     return (
         f"the job has discarded this script's {_REPEATABLE} as a restart's, but the script that "
-        f"made an edit at that place went on with another loop. {advice}"
+        f"made an edit at that place {why}. {advice}"
     )

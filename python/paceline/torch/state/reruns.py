@@ -11,8 +11,9 @@ class Reruns:
 
     def __init__(self, records: Records, owner: str) -> None:
         self._records, self._owner = records, owner
-        # The records of named edits, with an objection if the script has passed over them.
+        # The records of edits, with an objection if the script has passed over them.
         self._edits: dict[str, str | None] = {}
+        self._after_pass: set[str] = set()  # Those of repeatable ones since the latest pass.
         self._sources: set[str] = set()  # That it has trained on.
         self._files: set[str] = set()  # That it has seen the end of, whoever trained them.
 
@@ -22,6 +23,19 @@ class Reruns:
 
     def note_edit(self, edit: str, objection: str | None) -> None:
         self._edits[edit] = objection
+
+    def note_edit_after_pass(self, edit: str, objection: str | None) -> None:
+        """Of a repeatable one. Several in a row share a record."""
+        self._edits[edit] = objection or self._edits.get(edit)
+        self._after_pass.add(edit)
+
+    def note_named_loop(self) -> None:
+        """It runs only once, so the edits that led up to it are not due again for later loops."""
+        for edit in self._after_pass:
+            self._edits.pop(edit, None)
+            if self._sources or self._files:
+                self._edits[edit] = None
+        self._after_pass = set()
 
     def before_training(self, data: Data) -> None:
         if data.name is None or data.is_over_files:

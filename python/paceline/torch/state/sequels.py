@@ -77,6 +77,7 @@ class Sequels:
         """One that begin() has let pass. None stands for epochs()."""
         if data is None or not (data.name is None or data.is_over_files):
             self._is_in_doubt = False
+            self.reruns.note_named_loop()
 
     def is_unfinished_after(self, record: str, version: Reader) -> bool:
         return record in (self._records.get(_UNFINISHED, version) or {}).get("after", ())
