@@ -1,7 +1,7 @@
-# A closed follower refuses a method with a property
+# A closed follower refused a method with a property
 
-**Open.** Found by an independent test of the fixes for 0.9.0. Once its follower is closed, a served model's method also raises if it names any property.
+**Found by** an independent test of the fixes for 0.9.0. A served model's method raised if it named any property.
 
-**Cause:** any property may read weights. No fix has been tried.
+**Cause and fix.** As for [a method that names a layer](closed_follower_refuses_a_plain_method.md).
 
-**Test:** `tests/bugs/42-changed-and-served-models/closed_follower_refuses_a_method_with_a_property.py`.
+**Test.** The script of this name.

@@ -6,7 +6,6 @@ Promise: a program that follows 0.8.0's manual keeps working
 Cause: _methods_with_weights() counts every property as a weight, whatever that property reads.
 Kind: needless error
 """
-# Open: any property may read weights.
 
 import torch
 from torch import nn

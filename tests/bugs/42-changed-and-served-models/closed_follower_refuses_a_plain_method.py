@@ -5,7 +5,6 @@ Promise: a program that follows 0.8.0's manual keeps working
 Cause: a method that names a layer begins at the newest version, whatever it does with that layer.
 Kind: needless error
 """
-# Open: nothing shows beforehand whether a method will read weights.
 
 import torch
 from torch import nn

@@ -299,6 +299,32 @@ def test_a_compiled_model_moves_on_before_its_own_hooks(worker, connect, how):
         assert_close((call(IDS), seen[-1]), (model(IDS), model.top.bias.detach()))
 
 
+class Indirect(nn.Sequential):
+    def forward(self, x):
+        return x @ self[0].weight.T
+
+
+class Described(Indirect):
+    def __init__(self):
+        super().__init__(nn.Linear(1, 1, bias=False))
+        self.top = nn.Linear(1, 1)
+
+    def width(self):
+        return self.top.in_features
+
+    def predict(self, x):
+        return self.top(x)
+
+
+def test_a_closed_follower_refuses_only_calls(worker):
+    pt.Optimizer(sgd(model := Described()), model, worker)
+    pt.follow(served := Described(), worker.job).close()
+    assert served.width() == 1
+    for call in served, served.top, served.predict:
+        with pytest.raises(paceline.Error, match="closed"):
+            call(torch.ones(1))
+
+
 def test_a_shallow_copy_of_a_served_model_is_itself_and_needs_a_snapshot(worker):
     trainer, calls = Trainer(worker), []
     scorer = pt.attach(model := Pair(), worker.job)

@@ -64,6 +64,7 @@ class Calls:
 
     def __init__(self, begin: Callable[[object, bool], bool], end: Callable[[], None]) -> None:
         self._begin, self._end = begin, end
+        self.is_closed = False  # No newer version will come, and `begin` raises.
         self._by_thread: dict[int | None, _Call] = {}
         self._changed = threading.Condition()
         self._beginner: int | None = None  # The thread in `begin`, which may run a module's code.
@@ -132,7 +133,7 @@ class Calls:
 
     def _call_method(self, module: nn.Module, method: Any, /, *args: Any, **kwargs: Any) -> Any:
         """It begins at the newest version, but holds none, since it may serve for ever."""
-        if not torch.compiler.is_compiling() and self._is_idle():
+        if not torch.compiler.is_compiling() and not self.is_closed and self._is_idle():
             self._call(module, lambda: None)
         return method(*args, **kwargs)
 

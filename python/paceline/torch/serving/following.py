@@ -125,7 +125,8 @@ class Follower(Served):
             yield
 
     def close(self) -> None:
-        """Stops following. The model cannot be called afterwards."""
+        """Stops following. Neither the model nor its parts can be called afterwards."""
+        self._calls.is_closed = True
         self._good.close()
 
     def __enter__(self) -> "Follower":
