@@ -316,6 +316,16 @@ class Described(Indirect):
         return self.top(x)
 
 
+@pytest.mark.parametrize("make", [Described, lambda: nn.Linear(1, 1)])
+def test_forward_is_a_call_whatever_it_names(worker, make):
+    optimizer, x = pt.Optimizer(sgd(model := make()), model, worker), torch.ones(1)
+    pt.attach(served := make(), worker.job)
+    for _ in optimizer.steps([0]):
+        model(x).backward()
+        optimizer.step()
+    assert_close(served.forward(x), model(x))
+
+
 def test_a_closed_follower_refuses_only_calls(worker):
     pt.Optimizer(sgd(model := Described()), model, worker)
     pt.follow(served := Described(), worker.job).close()

@@ -41,10 +41,13 @@ def _methods_with_weights(module: nn.Module) -> list[str]:
         name
         for name, it in members.items()
         if inspect.isfunction(it)
-        if name == "forward" or not (hasattr(nn.Module, name) or name.startswith("__"))
-        if not str(it.__module__).startswith(("torch.", "paceline."))
-        if own & _names_in(inspect.unwrap(it))
+        if not (hasattr(nn.Module, name) or name.startswith("__"))
+        if _is_of_script(it) and own & _names_in(inspect.unwrap(it))
     ]
+
+
+def _is_of_script(function: Callable[..., Any]) -> bool:
+    return not str(function.__module__).startswith(("torch.", "paceline."))
 
 
 def _names_in(function: Any) -> set[str]:
@@ -76,8 +79,11 @@ class Calls:
             link.wrap(module, "_call_impl", wrapper)
             if module._compiled_call_impl is not None:  # It has the method that is not wrapped.
                 link.wrap(module, "_compiled_call_impl", wrapper)
+            forward = inspect.getattr_static(type(module), "forward")
+            if inspect.isfunction(forward) and (module is model or _is_of_script(forward)):
+                link.wrap(module, "forward", self._call_part)
             for name in _methods_with_weights(module):
-                link.wrap(module, name, self._call_part if name == "forward" else self._call_method)
+                link.wrap(module, name, self._call_method)
         link.keep(model.register_forward_pre_hook(Hook(self._require_call), prepend=True))
 
     @contextmanager
