@@ -6,6 +6,7 @@ import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import MethodType
 
 import pytest
 import torch
@@ -324,6 +325,16 @@ def test_forward_is_a_call_whatever_it_names(worker, make):
         model(x).backward()
         optimizer.step()
     assert_close(served.forward(x), model(x))
+
+
+def test_a_copy_of_a_served_model_keeps_a_forward_that_was_assigned(worker):
+    pt.Optimizer(sgd(model := Pair()), model, worker)
+    served = Pair()
+    served.forward = MethodType(lambda self: self.bias + 7, served)
+    pt.attach(served, worker.job)
+    served.alias = served.state_dict
+    assert copy.deepcopy(served)().item() == served().item() == 7
+    assert "bias" in copy.deepcopy(served).alias()
 
 
 def test_a_closed_follower_refuses_only_calls(worker):

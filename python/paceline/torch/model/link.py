@@ -65,7 +65,9 @@ class _Around:
 
     def remove(self) -> None:
         self._wrapper = None  # module.compile() may have kept this.
-        attributes = vars(self._module)
+        self.take_from(vars(self._module))
+
+    def take_from(self, attributes: dict[str, Any]) -> None:
         attributes.pop(self._method, None)
         if self._own is not None:
             attributes[self._method] = self._own
@@ -114,8 +116,13 @@ class Link:
 
 
 def unwrapped(attributes: dict[str, Any]) -> dict[str, Any]:
-    """A module's, without what Link.wrap has put there."""
-    return {name: it for name, it in attributes.items() if not isinstance(it, _Around)}
+    """A module's, as they were before Link.wrap."""
+    before = dict(attributes)
+    for name in attributes:
+        # Under another name, it is a method that the script has kept.
+        while isinstance(around := before.get(name), _Around) and around._method == name:
+            around.take_from(before)
+    return before
 
 
 def parts_of(model: nn.Module) -> list[nn.Module]:
