@@ -35,6 +35,12 @@ A step was dropped, its batch came again, and the worker was killed just after t
 but `cursors_are_the_last_saved` wanted the one that the script gave the second time. It now requires the first, and only for a batch that one Python loop
 hands out again. The run that showed it passes when it is judged again.
 
+## The random programs' rule for a short step was out of date
+
+Seeds 585 and 692 failed each time. In both, a restart trained a pass's short last step before the whole ones that the dead worker held.
+The adapter gave each step a position of its own, as PyTorch does, since [that was fixed](bugs/kill_lets_the_short_batch_hold_the_schedule_back.md).
+The replay still gave two steps one rate. It now counts the short step as whole there, and still requires one exact rate for each step.
+
 ## They pinned behaviour that a fix has changed
 
 - Previews: rounding by size, only the hottest rows, standing in for late steps, and being on by default. A row now cools in 14 steps where the test

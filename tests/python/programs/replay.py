@@ -4,7 +4,7 @@ import torch
 from torch import nn
 
 from programs import model as shared
-from programs.program import BATCH
+from programs.program import BATCH, ITEMS
 from programs.script import own_batches
 
 
@@ -97,7 +97,11 @@ class Replay:
         if program.uneven:
             return self.pushes // program.workers
         if program.is_shared:
-            return first + trained // (BATCH * program.k * program.workers)
+            step = BATCH * program.k
+            # After a kill, the short step may come before whole ones, and counts as one of them.
+            if (ITEMS - trained) % step == 0 and program.source != "files":
+                trained += 0 if program.loop == "trimmed" else -trained % step
+            return first + trained // (step * program.workers)
         own = [batch.tolist() for batch in own_batches(program, push.rank)]
         return first + own.index(push.batches[0].items) // program.k
 
