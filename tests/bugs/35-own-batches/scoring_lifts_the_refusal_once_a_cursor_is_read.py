@@ -10,7 +10,6 @@ Cause: d8eea5bd reopens it. SkippedPasses.close_loop takes the refusal back afte
   batches if _bookmark.is_used, also one that had batches and only scored them.
 """
 
-# Open: lost data.
 import os
 import signal
 

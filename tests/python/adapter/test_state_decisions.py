@@ -110,6 +110,30 @@ def test_a_scoring_loop_does_not_let_a_restart_end(job, trains):
             train(model, optimizer, [[0]])
 
 
+@pytest.mark.parametrize("has_second_optimizer", [False, True])
+def test_a_restart_may_skip_all_batches_before_its_cursor(job, has_second_optimizer):
+    def script(passes, crashes=False):
+        with launch(job, name="w") as (model, optimizer):
+            done = int(optimizer.worker.cursor or 0)
+            for epoch in range(passes):
+                train(model, optimizer, items(f"epoch {epoch}"))
+            if has_second_optimizer:
+                model, optimizer = wrap(optimizer.worker)
+            for at in optimizer.steps(range(2)):
+                if at < done:
+                    optimizer.skip()
+                else:
+                    model(torch.tensor([at])).sum().backward()
+                    optimizer.step(cursor=b"%d" % (at + 1))
+            if crashes:
+                raise Crash
+
+    script(2, crashes=True)
+    with pytest.raises(paceline.InvalidArgument, match="stopped after pass 'epoch 0'"):
+        script(1)
+    script(2)
+
+
 def test_a_restart_cannot_stop_the_job_after_a_pass_that_it_has_skipped(job):
     run(job, range(2), crash_in=1)
     with launch(job) as (model, optimizer):

@@ -17,6 +17,8 @@ _SECONDS_AT_EXIT = 10.0  # The job may be down by then.
 
 # The job's last step at the end of each script's first pass. A script may have many optimizers.
 _first_ends: "weakref.WeakKeyDictionary[paceline.Worker, int]" = weakref.WeakKeyDictionary()
+# Whether each refused script had yet to come to the run's latest pass.
+_lacks_a_pass: "weakref.WeakKeyDictionary[paceline.Worker, bool]" = weakref.WeakKeyDictionary()
 
 
 class SkippedPasses:
@@ -41,8 +43,12 @@ class SkippedPasses:
             self.go_on()
 
     def close_loop(self, had_batches: bool) -> None:
-        """A restart may have nothing left to train in a loop over its own batches."""
-        if self._may_only_score and (not had_batches or self.worker._bookmark.is_used):
+        """A restart may have nothing left to train in a loop over its own batches.
+
+        It may skip() all those before its cursor. That is no end while a later pass is ahead.
+        """
+        may_be_done = self.worker._bookmark.is_used and not _lacks_a_pass.get(self.worker)
+        if self._may_only_score and (not had_batches or may_be_done):
             self.go_on()
 
     def go_on(self) -> None:
@@ -63,7 +69,9 @@ class SkippedPasses:
             return
         at_its_end = (records.get(f"pass {name}") or {}).get("stepped_at", 0)
         _first_ends.setdefault(self.worker, at_its_end)
-        if self.worker.came_late and gap.is_closed(records) and self._is_amid_run(at_its_end):
+        is_skipped = self.worker.came_late and gap.is_closed(records)
+        if is_skipped and (run := self._run_beyond(at_its_end)):
+            _lacks_a_pass[self.worker] = run["pass"] != self._reached
             self._refusal.keep(
                 f"this script has stopped after pass '{name}', which it has skipped, but the job "
                 "has trained on from there and has not ended. A validation has seen later weights. "
@@ -116,11 +124,12 @@ class SkippedPasses:
             condition = Condition(records.since, written=[_RUN])  # After a rollback it is not so.
             assign_if(self.worker, atoms, condition, records.timeout)
 
-    def _is_amid_run(self, step: int) -> bool:
+    def _run_beyond(self, step: int) -> Any:
+        """The run that has trained on from that step, if it is unfinished."""
         run = self._records.get(_RUN)
         if not run or step < run["since"] or step == self._records.stepped_at():
-            return False
-        return bool(run["will_close"]) or not self._is_finished(run["pass"])
+            return None
+        return run if run["will_close"] or not self._is_finished(run["pass"]) else None
 
     def _is_finished(self, name: str) -> bool:
         return self._records.get(f"pass {name}") is not None
