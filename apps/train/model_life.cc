@@ -22,15 +22,13 @@ Life DrawLife() {
   return {kMark, draw(random), draw(random), draw(random)};
 }
 
-bool IsKnown(const Life& life) { return life[0] == kMark; }
-
 Life ReadLife(const TrainOptions& options) {
   Observer observer = observe(options.job);
   const Table rows = observer.table(options.RowTable(), options.timeout);
   const Read read = observer.read({{rows, kLifeKey}}, options.timeout);
   Life life{};
   std::ranges::copy(read[rows], life.begin());
-  return IsKnown(life) ? life : LoadLife(observer, options).value_or(life);
+  return life[0] == kMark ? life : LoadLife(observer, options).value_or(life);
 }
 
 Table DeclareRows(Worker& worker, const TrainOptions& options, const Life& life) {
@@ -42,7 +40,7 @@ Table DeclareRows(Worker& worker, const TrainOptions& options, const Life& life)
 
 std::string FingerprintOf(const std::string& digest, const Life& life,
                           const TrainOptions& options) {
-  if (IsKnown(life)) return fmt::format("{} {} {} {}", digest, life[1], life[2], life[3]);
+  if (life[0] == kMark) return fmt::format("{} {} {} {}", digest, life[1], life[2], life[3]);
   const bool expires =
       std::ranges::any_of(observe(options.job).tables(options.timeout), [&](const TableInfo& info) {
         return info.table.name == options.RowTable() && info.options.expire_after > 0;

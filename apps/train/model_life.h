@@ -14,8 +14,6 @@ using Life = std::array<float, kRowWidth>;
 
 Life DrawLife();
 Life ReadLife(const TrainOptions& options);
-// Not if it has expired with no copy, or if release 0.3.0 made the model.
-bool IsKnown(const Life& life);
 // The rows get that number unless they exist.
 Table DeclareRows(Worker& worker, const TrainOptions& options, const Life& life);
 // For the passes of these rows over the data with this digest.

@@ -85,7 +85,7 @@ void Trainer::Train(Time start) {
   for (bool again = true; again;) {
     const uint64_t before = worker_.position().rolled_back_at;
     for (uint32_t epoch = 1; epoch <= options_.epochs; ++epoch) {
-      Pass pass = PassOf(epoch);
+      const Pass pass = PassOf(epoch);
       for (auto step = Join(pass, step_options); step; step = worker_.next(pass, step_options)) {
         CountSettledSteps();
         has_trained = true;
@@ -110,14 +110,11 @@ void Trainer::KeepReading(bool leave_to_others) {
 }
 
 // The pass's name settles all that the job compares, but for the model's life.
-std::optional<Step> Trainer::Join(Pass& pass, const StepOptions& options) try {
+std::optional<Step> Trainer::Join(const Pass& pass, const StepOptions& options) try {
   return worker_.next(pass, options);
 } catch (const InvalidArgument& error) {
   if (std::string_view(error.what()).find("fingerprint") == std::string_view::npos) throw;
-  if (IsKnown(life_) || pass.fingerprint.empty()) RefuseDroppedModel(options_);
-  // The pass has a number and the rows have none, so theirs expired before the expiry was removed.
-  pass.fingerprint.clear();
-  return Join(pass, options);
+  RefuseDroppedModel(options_);
 }
 
 void Trainer::Finish() {

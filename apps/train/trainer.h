@@ -52,7 +52,7 @@ class Trainer {
   void JoinModel();
   void DeclareTables();
   Pass PassOf(uint32_t epoch) const;
-  std::optional<Step> Join(Pass& pass, const StepOptions& options);
+  std::optional<Step> Join(const Pass& pass, const StepOptions& options);
   void KeepReading(bool leave_to_others);
   void TrainThroughRollback(Step& step);
   void TrainStep(Step& step);

@@ -9,6 +9,6 @@ Nor did one that ended by `sys.exit(1)`, which an exit handler cannot see. A wor
 A worker that is a local variable leaves in its destructor, where such a wait would be worse.
 
 **What it needs.** A new rule of the ledger: a rollback also lists the workers with own batches that are dead, or that do not come back while it awaits them, and refuses as for ended ones.
-That would also refuse a rollback after a crash. [`sys.exit(0)` in a `with` block](rollback_misses_a_script_that_exited_in_an_outage.md) is fixed.
+That would also refuse a rollback after a crash. [`sys.exit(0)` in a `with` block](rollback_misses_a_script_that_exited_in_an_outage.md) needs the same.
 
 **Test.** `tests/bugs/35-own-batches/rollback_misses_a_script_that_ended_in_an_outage.py`.

@@ -1,11 +1,12 @@
-# A rollback missed a script that had exited in an outage
+# A rollback misses a script that exited in an outage
 
-Found by an independent test of the fixes. A script called `sys.exit(0)` in its worker's `with` block while the job restarted. A later rollback undid its own batches, and was not refused.
+Found by an independent test of the fixes. It is open. A script calls `sys.exit(0)` in its worker's `with` block while the job restarts. A later rollback undoes its own batches, and is not refused.
 
-**Cause.** The block took that exit for an error, and gave up on the job after 10 s. So the job took the worker for killed.
+**Cause.** The block gives up on the job after 10 s, so the job takes the worker for killed.
 
-**Fix.** After the script's own `sys.exit(0)`, the block waits as at its end. An exit in a signal's handler or in an `except` clause keeps the short wait, since it may answer Ctrl-C or the outage itself.
+**Tried, and undone.** The block waited with no limit after such an exit, unless it came from a signal's handler or an `except` clause. That was a guess at why the script exits.
+Usual handlers of SIGTERM were not recognised, and then hung for as long as the job was down, as when a scheduler ends servers and workers together. So did an exit after a `close(timeout)` that had timed out.
 
-**Cost.** Such an exit waits for as long as the job is down, and says so after 20 s.
+**What it needs** is [a rule of the ledger](rollback_misses_a_script_that_ended_in_an_outage.md).
 
-**Tests.** `tests/bugs/35-own-batches/rollback_misses_a_script_that_exited_in_an_outage.py`, and the scripts that are cut short in `tests/python/test_processes.py`.
+**Tests.** `rollback_misses_a_script_that_exited_in_an_outage.py` is open. `exit_in_a_handler_waits_for_a_job_that_is_down.py`, `exit_after_a_timed_out_close_waits_for_ever.py` and `tests/python/test_processes.py` guard against the hangs.

@@ -38,7 +38,6 @@ from paceline._table import Arrays, Catalog, Queries, Request, Table, Updates
 
 Batch = TypeVar("Batch")
 
-_YEAR = 365 * 24 * 3600  # The library would take no limit for its default.
 _connections: "weakref.WeakSet[_native.Handle]" = weakref.WeakSet()
 
 
@@ -436,7 +435,7 @@ class Worker:
     def __exit__(self, kind: type[BaseException] | None, error: Any = None, *_: object) -> None:
         if kind is not None:
             self._has_left = True
-            _leave(self._handle, _patience_after(kind, error))
+            _leave(self._handle, 1 if issubclass(kind, KeyboardInterrupt) else None)
             if _unsaved.is_good_exit(error) and not self._handle.inherited:
                 _unsaved.settle_kept(self)
                 self._raise_refusal()
@@ -463,15 +462,6 @@ def connect(
     too.
     """
     return Worker(_convert.job_path(job), name, host_group, timeout)
-
-
-def _patience_after(kind: type[BaseException], error: BaseException | None) -> float | None:
-    """How long the end of a `with` block waits for the job. None is the library's short wait."""
-    if issubclass(kind, KeyboardInterrupt):
-        return 1
-    # The job must hear of a good end. An exit that answers an error or Ctrl-C is none.
-    is_plain_exit = type(error) is SystemExit and error.__context__ is None
-    return _YEAR if is_plain_exit and _unsaved.is_good_exit(error) else None
 
 
 def _leave(connection: _native.Handle, timeout: float | None = None) -> None:

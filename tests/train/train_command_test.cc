@@ -106,11 +106,6 @@ TEST_F(TrainCommandTest, AModelWithNoCopyOfItsExpiredNumberGoesOn) {
   ASSERT_EQ(Paceline({"table", "set", "click.rows", "expire_after=5"}).exit_code, 0);
   Train({"--synthetic", "300"});
   EXPECT_EQ(Train({"--synthetic", "300", "--epochs", "2"})["examples"], 300);
-  ASSERT_EQ(Paceline({"table", "set", "click.rows", "expire_after=none"}).exit_code, 0);
-  EXPECT_EQ(Train({"--synthetic", "200", "--epochs", "2"})["examples"], 200);
-  ASSERT_EQ(Paceline({"table", "drop", "click.rows"}).exit_code, 0);
-  EXPECT_THAT(Paceline({"train", "--synthetic", "200", "--epochs", "3"}).output,
-              HasSubstr("has since been dropped"));
 }
 
 TEST_F(TrainCommandTest, ARecordOfColumnsThatHasExpiredIsMissed) {

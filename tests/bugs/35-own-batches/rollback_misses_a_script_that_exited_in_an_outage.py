@@ -9,6 +9,7 @@ Needs: an ordinary fault, and a rollback
 Promise: docs/checkpoints.md (Rolling back): a rollback that would undo the own batches of a worker
   that has ended is refused while others run, unless --undo-ended is given
 """
+# Open: lost data.
 
 import contextlib
 import subprocess

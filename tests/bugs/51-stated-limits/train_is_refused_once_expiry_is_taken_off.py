@@ -4,6 +4,7 @@ expiry has been taken off, even for data that it trained with the expiry on.
 The control leaves the expiry on.
 Promise: docs/training.md (Running it again)
 """
+# Open: nothing is left to tell the model from another of its name.
 
 from clicks import cli, ok
 
