@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "client/c_api/handles.h"
+#include "client/per_thread.h"
 
 namespace pl = paceline;
 using pl::c_api::Guard;
@@ -36,7 +37,7 @@ paceline_result paceline_worker_survey(paceline_worker* worker, const char* pass
                                        const char* fingerprint, const char* request, double timeout,
                                        const char** findings) {
   return Guard([&] {
-    thread_local std::string latest;
+    auto& latest = pl::PerThread<std::string, struct FindingsTag>();
     latest = worker->object.survey({.name = pass, .fingerprint = TextOr(fingerprint)}, request,
                                    pl::c_api::Seconds(timeout));
     *findings = latest.c_str();

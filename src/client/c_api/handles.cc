@@ -1,12 +1,11 @@
 #include "client/c_api/handles.h"
 
+#include "client/per_thread.h"
+
 namespace paceline::c_api {
 namespace {
 
-std::string& LastError() {
-  thread_local std::string message;
-  return message;
-}
+std::string& LastError() { return PerThread<std::string, struct ErrorTag>(); }
 
 paceline_result Fail(paceline_result result, const std::exception& error) {
   LastError() = error.what();

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "client/c_api/handles.h"
+#include "client/per_thread.h"
 
 namespace pl = paceline;
 using pl::c_api::Guard;
@@ -34,7 +35,7 @@ paceline_result paceline_worker_lr(const paceline_worker* worker, const paceline
 
 paceline_result paceline_worker_rate_changes(const paceline_worker* worker, const char** changes) {
   return Guard([&] {
-    thread_local std::string latest;
+    auto& latest = pl::PerThread<std::string, struct RatesTag>();
     latest = worker->object.rate_changes();
     *changes = latest.c_str();
   });
