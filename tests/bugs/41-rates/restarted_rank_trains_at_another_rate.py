@@ -1,14 +1,15 @@
 """Rank 1 of two dies, and its restart makes the optimizer with the present rate, as from a
 checkpoint of its own. From the next change by ReduceLROnPlateau on, the ranks have unlike rates.
 
-The control names the first rate again.
+With --first it is rank 0 that dies, and with --alone only rank 0 steps the scheduler. With --twice
+the restart dies too, an epoch later. The control names the first rate again.
 Promise: docs/pytorch.md: "the job saves `state`, the rates and the schedulers, and all workers get
 them", in proportion to a new rate "unless it is the very rate that they had reached"
 Cause: the restarted rank keeps the reached rate as its paceline_named_lr. Renaming's exception
 lasts only while the saved rate equals that, so each later epoch's end scales the other's rates.
 Kind: wrong answer, in silence
 """
-# Open: a rate that a launch names anew scales the saved ones.
+# Variants: --first --alone --twice
 
 import os
 import subprocess
@@ -39,17 +40,23 @@ def rank(job, folder, lr, dies_in):
             for _ in optimizer.steps(range(4)):
                 (-model[0].sum()).backward()
                 optimizer.step()
-            plateau.step(1.0)
+            if not (own and "--alone" in sys.argv):
+                plateau.step(1.0)
 
 
 def main(job, scratch, control):
     def start(own, lr, dies_in):
         command = [sys.executable, __file__, "rank", job, scratch, str(lr), str(dies_in)]
+        command += sys.argv[1:]
         return subprocess.Popen(command, env=os.environ | {"RANK": own, "WORLD_SIZE": "2"})
 
-    first = start("0", 1, -1)
-    start("1", 1, 2).wait()
-    assert not start("1", 1 if control else 0.5, -1).wait()
+    lasting, dying = "10" if "--first" in sys.argv else "01"
+    first, reached = start(lasting, 1, -1), 0.5
+    start(dying, 1, 2).wait()
+    if "--twice" in sys.argv:
+        start(dying, 1 if control else reached, 3).wait()
+        reached = 0.25
+    assert not start(dying, 1 if control else reached, -1).wait()
     assert not first.wait()
     rates = [[float((scratch / f"{own} {at}").read_text()) for at in range(5)] for own in "01"]
     print("each rank's rates by epoch:", rates)

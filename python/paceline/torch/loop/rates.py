@@ -14,6 +14,7 @@ from paceline.torch.loop.cycles import cycled_groups, put_on_own_curve
 from paceline.torch.loop.driven import Driven, rates_of, set_rates
 from paceline.torch.loop.formulas import note_formulas
 from paceline.torch.loop.groups import Groups
+from paceline.torch.loop.naming import Naming
 from paceline.torch.loop.overriding import original_class
 from paceline.torch.loop.renaming import Renaming, bases_of
 from paceline.torch.loop.schedulers import (
@@ -62,6 +63,7 @@ class Rates:
         self.told = self.check(told)
         self._named_clip: dict[str, Any] = {}  # What the script has brought to its first epochs().
         self.resized: list[Any] = []  # Schedulers that were made with other periods than the job's.
+        self._naming = Naming()
         self._is_loaded = False  # By the script.
         for each in optimizers:
             each.register_load_state_dict_post_hook(lambda _: setattr(self, "_is_loaded", True))
@@ -132,6 +134,7 @@ class Rates:
 
     def saved(self) -> dict[str, Any]:
         """Plain values, with a key for each thing that can change by itself."""
+        self._naming.note_epoch(self._epoch())
         saved: dict[str, Any] = {"rates": self._options(), **self._named_clip}
         saved["clip_norm"] = self._wrapper.clip_norm
         for key, each in self._by_key().items():
@@ -142,15 +145,16 @@ class Rates:
     def restore(self, saved: Mapping[str, Any]) -> None:
         """A rate or a clip_norm that this launch has named anew replaces that of the saver."""
         options = self._tables.upgraded(self.groups, saved.get("rates", []))
-        cycled = cycled_groups(self._lasting)
+        self._naming.note_epoch(self._epoch())
+        kept, cycled = self._naming.reconcile(self.groups, options), cycled_groups(self._lasting)
         for key, each in self._by_key().items():
             if key in saved:
                 state, trails, bases = (*saved[key], options)[:3]  # Release 0.8.0 saved two.
-                renaming = Renaming(bases, self.groups, options, cycled)
+                renaming = Renaming(bases, self.groups, kept, cycled)
                 self._restore_scheduler(each, state, trails, renaming)
         if NAMED_CLIP not in saved or saved[NAMED_CLIP] == self._named_clip[NAMED_CLIP]:
             self._wrapper.clip_norm = saved.get("clip_norm", self._wrapper.clip_norm)
-        renaming = Renaming(options, self.groups, options, cycled)
+        renaming = Renaming(options, self.groups, kept, cycled)
         set_rates(self.groups, renaming.options(options))
         for each in self._lasting if renaming.changes_rates() else ():
             put_on_own_curve(each)

@@ -16,7 +16,7 @@ def bases_of(groups: Sequence[Options]) -> list[Options]:
 
 
 class Renaming:
-    """From the bases that were `saved` to those of `groups`. The saver had come to `reached`.
+    """From the bases that were `saved` to those of `groups`. The groups at `kept` have no new one.
 
     `cycled` has the ids of groups that begin from a cycle's rate, whatever they were made with.
     """
@@ -25,7 +25,7 @@ class Renaming:
         self,
         saved: Sequence[Options],
         groups: Sequence[Options],
-        reached: Sequence[Options],
+        kept: Collection[int],
         cycled: Collection[int],
     ) -> None:
         self._named: dict[int, float] = {}  # By group, where it differs.
@@ -37,7 +37,7 @@ class Renaming:
                 continue
             if id(groups[at]) in cycled and old.get("initial_lr") and "initial_lr" in new:
                 self._bases[at] = old["initial_lr"], new["initial_lr"]
-            elif at in self._named and (at >= len(reached) or reached[at].get("lr") != new[NAMED]):
+            elif at in self._named and at not in kept:
                 self._bases[at] = old[NAMED], new[NAMED]
 
     def changes_rates(self) -> bool:
