@@ -1,6 +1,8 @@
 """A script in epochs() is launched again with other settings."""
 
 import contextlib
+import random
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -121,3 +123,42 @@ def test_a_formula_may_follow_a_growing_batch(job, grows_at, dies_in):
         return rates
 
     assert run("restarted", dies_in) + run("restarted") == run("whole")
+
+
+def plateau(it, _):
+    scheduler = schedulers.ReduceLROnPlateau(it, factor=0.7, patience=1)
+    return SimpleNamespace(step=lambda: scheduler.step(1.0))
+
+
+def by_hand(it, _):
+    return SimpleNamespace(
+        step=lambda: it.param_groups[0].update(lr=it.param_groups[0]["lr"] * 0.7)
+    )
+
+
+def stepped(it, _):
+    return schedulers.StepLR(it, 2, 0.7)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("make", [cosine(12), linear, warm, stepped, plateau, by_hand])
+def test_launches_follow_the_model_of_a_base(job, make, seed):
+    """Each launch adds an epoch, at the rate that PyTorch would have come to from `base`."""
+    draw, has_base = random.Random(seed), make not in (plateau, by_hand)
+    base = named = reached = 1.0
+    for count in range(1, 9):
+        lr = draw.choice([named, reached, base, draw.uniform(0.5, 2)]) if count > 1 else named
+        if lr not in (named, reached):  # Without a scheduler's base, the last named rate is that.
+            base = lr if has_base else base * lr / named
+        model, named = torch.nn.ParameterList([torch.zeros(1)]), lr
+        with paceline.connect(job) as worker:
+            optimizer = pt.Optimizer(torch.optim.SGD(model, lr), model, worker)
+            scheduler = make(optimizer, lr)
+            for epoch in optimizer.epochs("run", count):
+                before = model[0].item()
+                for _ in optimizer.steps(paceline.Pass(f"run {epoch}", 1, 1, fingerprint="data")):
+                    (-model[0].sum()).backward()
+                    optimizer.step()
+                scheduler.step()
+            reached = optimizer.param_groups[0]["lr"]
+            assert model[0].item() - before == pytest.approx(plain(make, base, count)[-1], abs=1e-5)

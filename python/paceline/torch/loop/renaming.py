@@ -35,9 +35,16 @@ class Renaming:
                 self._named[at] = new[NAMED]
             if new.get("initial_lr") and new["initial_lr"] == old.get("initial_lr"):
                 continue
-            if id(groups[at]) in cycled and old.get("initial_lr") and "initial_lr" in new:
+            is_new = at in self._named and at not in kept
+            # The saver may have named a reached rate, but a scheduler has kept the base.
+            is_base = is_new and new.get("initial_lr") == new[NAMED]
+            if (
+                (is_base or id(groups[at]) in cycled)
+                and old.get("initial_lr")
+                and "initial_lr" in new
+            ):
                 self._bases[at] = old["initial_lr"], new["initial_lr"]
-            elif at in self._named and at not in kept:
+            elif is_new:
                 self._bases[at] = old[NAMED], new[NAMED]
 
     def changes_rates(self) -> bool:
