@@ -24,7 +24,8 @@ class Naming:
 
     def _goes_on(self, at: int, group: Options, saved: Options) -> bool:
         is_reached: bool = saved.get("lr") == group[NAMED]
-        if (theirs := saved.get(NAMED, group[NAMED])) == group[NAMED]:
+        theirs: float = saved[NAMED] if NAMED in saved else group[NAMED]
+        if theirs == group[NAMED]:
             return is_reached
         # Only up to its first epoch's end can a launch find what an earlier one has left.
         is_of_a_peer = self._epoch not in (None, self._first_epoch)
