@@ -4,7 +4,6 @@
 With --control it does not wrap the gradient anew, and is refused.
 Promise: what a script does to .grad has PyTorch's effect or is refused.
 """
-# Open: wrong answer.
 
 import torch
 

@@ -266,6 +266,15 @@ def test_a_copy_that_is_not_heard_clears_nothing(worker, copied, when):
     pair(worker, script, own_gradients=True)
 
 
+def test_a_copy_may_be_written_to_on_every_batch(worker):
+    def script(model, optimizer):
+        for used in threes(optimizer, [1, 2, None]):
+            ((model[1] if used is None else model[0] * used + model[1]).sum() / 3).backward()
+            model[0].grad = model[0].grad.clone().clamp_(-100, 100)
+
+    pair(worker, script, own_gradients=True)
+
+
 def test_a_gradient_amid_a_group_is_compiled_past_and_copied_as_a_plain_one(worker):
     def script(model, optimizer):
         compiled = torch.compile(model, backend="aot_eager")

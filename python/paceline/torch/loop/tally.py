@@ -31,6 +31,7 @@ class Tally:
         self.sum = self._before_batch = Sum()
         self._piece = _Piece(None)
         self._unchanged: set[str] = set()  # Gradients of the batches that had no step().
+        self._unwritten: set[str] = set()  # Those of them that nothing had written to in place.
         self._stepped: Sum | None = None  # The sum before the batches that wait for a step().
         self._is_shown = False  # The whole sum is in .grad.
         self._has_empty_piece = False  # In this batch: one that was skipped, or had no examples.
@@ -117,6 +118,7 @@ class Tally:
 
     def note_unstepped(self) -> None:
         self._unchanged |= self._rig.gradients.as_made()
+        self._unwritten |= self._rig.gradients.never_written()
         if self._stepped is None:
             self._stepped = self._before_batch
 
@@ -137,6 +139,7 @@ class Tally:
         cleared = gradients.cleared()
         is_begun_again = cleared >= {*dense, *(it.table for it in rows)}
         changed = self._unchanged & gradients.touched()
+        changed |= self._unwritten & gradients.written_copies()
         if changed := changed - cleared if is_begun_again else changed | self._dropped():
             raise InvalidArgument(
                 f"the gradient of {min(changed)} was changed or dropped before step(), but .grad "
