@@ -19,7 +19,7 @@ from paceline._bookmark import Bookmark
 from paceline._declare import Reduce as Reduce
 from paceline._declare import Rows, TableInfo, declare, describe_table, list_tables
 from paceline._ended_passes import EndedPasses
-from paceline._errors import InvalidArgument, Replaced
+from paceline._errors import InvalidArgument, Replaced, Unavailable
 from paceline._files.delta import DeltaSource
 from paceline._files.feed import FileFeed
 from paceline._files.folder import Folder
@@ -38,6 +38,7 @@ from paceline._table import Arrays, Catalog, Queries, Request, Table, Updates
 
 Batch = TypeVar("Batch")
 
+_EXIT_SECONDS = 10
 _connections: "weakref.WeakSet[_native.Handle]" = weakref.WeakSet()
 
 
@@ -414,14 +415,20 @@ class Worker:
         Raises StepDropped for a drop that was neither seen on its ticket nor handed out again,
         and RolledBack if a rollback has undone batches of a loop that was over.
         """
-        self._bookmark.position()
-        if self._bookmark.ends.is_any_undone():  # So it seems while any rollback is under way.
-            with contextlib.suppress(InvalidArgument, Replaced):
-                self.tables(timeout=timeout)
+        self._await_rollback(timeout)
         _native.call("worker_close", self._handle.pointer, _convert.seconds(timeout))
         self._has_left = True
         _loans.collect()
         _unsaved.settle(self, timeout)
+        self._raise_losses()
+
+    def _await_rollback(self, timeout: float | None) -> None:
+        self._bookmark.position()
+        if self._bookmark.ends.is_any_undone():  # So it seems while any rollback is under way.
+            with contextlib.suppress(InvalidArgument, Replaced):
+                self.tables(timeout=timeout)
+
+    def _raise_losses(self) -> None:
         self._raise_refusal()
         self._bookmark.ends.require_none_undone(self._bookmark.position().rollback)
 
@@ -434,11 +441,15 @@ class Worker:
 
     def __exit__(self, kind: type[BaseException] | None, error: Any = None, *_: object) -> None:
         if kind is not None:
+            ends_well = _unsaved.is_good_exit(error) and not self._handle.inherited
+            if ends_well:
+                with contextlib.suppress(Unavailable):
+                    self._await_rollback(_EXIT_SECONDS)
             self._has_left = True
             _leave(self._handle, 1 if issubclass(kind, KeyboardInterrupt) else None)
-            if _unsaved.is_good_exit(error) and not self._handle.inherited:
+            if ends_well:
                 _unsaved.settle_kept(self)
-                self._raise_refusal()
+                self._raise_losses()
         elif not self._handle.inherited:
             self.close()
 

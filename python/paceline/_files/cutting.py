@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from enum import Enum, auto
 from typing import Any
 
 from paceline._files.data_file import Changed, DataFile, Unusable, Unverified, describe
@@ -38,6 +39,17 @@ class Cut:
     faults: list[Fault] = field(default_factory=list)
 
 
+class _Span(Enum):
+    """What a batch may span, widest first. Even the pieces of one file may not fit each other."""
+
+    FILES = auto()
+    FILE = auto()
+    PIECE = auto()
+
+    def ends_before(self, stretch: Stretch, first_file: DataFile) -> bool:
+        return self is _Span.PIECE or (self is _Span.FILE and stretch.opened.file is not first_file)
+
+
 class Cutter:
     def __init__(self, source: Source, batch: int, seed: int | None) -> None:
         self._source, self._batch, self._pieces = source, batch, Pieces(seed)
@@ -45,8 +57,8 @@ class Cutter:
 
     def cut(self, step: Step, skip: int = 0) -> Cut:
         """Of the items that are held and not taken, after `skip` of them."""
-        for one_file in False, True:
-            cut, slices, file = self._collect(step, skip, one_file)
+        for span in _Span:
+            cut, slices, file = self._collect(step, skip, span)
             if file is None:
                 break
             cut.batch = file.join(slices)
@@ -71,13 +83,17 @@ class Cutter:
         self._pieces.close()
 
     def _collect(
-        self, step: Step, skip: int, one_file: bool
+        self, step: Step, skip: int, span: _Span
     ) -> tuple[Cut, list[Any], DataFile | None]:
         """An item with more examples than a batch is one."""
         cut, room, first_file = Cut(), self._batch, None
         slices: list[Any] = []
         for item, stretch in self._held(step, skip):
-            if isinstance(stretch, Stretch) and one_file and slices:
+            if (
+                isinstance(stretch, Stretch)
+                and first_file
+                and span.ends_before(stretch, first_file)
+            ):
                 cut.needs_items = False
                 break
             try:
@@ -85,7 +101,7 @@ class Cutter:
             except Changed:
                 assert isinstance(stretch, Stretch)
                 self._opened.pop(stretch.opened.part, None)
-                return self._collect(step, skip, one_file)
+                return self._collect(step, skip, span)
             if isinstance(examples, Fault):
                 cut.faults.append(examples)
                 cut.items += examples.end - examples.begin
