@@ -310,3 +310,28 @@ def test_a_fit_that_an_error_has_ended_can_be_saved_and_resumed(job, tmp_path):
     paceline.export(tmp_path / "model", job)
     module.trainer.save_checkpoint(tmp_path / "saved.ckpt")
     assert resume(job, Module, tmp_path).global_step == 24
+
+
+@pytest.mark.parametrize("takes_iterator", [False, True])
+@pytest.mark.parametrize("saved_after", [1, 2, 3, 4, 5])
+def test_a_resumed_epoch_ends_its_last_group(job, tmp_path, takes_iterator, saved_after):
+    class Numbered(Module):
+        def training_step(self, _, index):
+            return self.model.user(torch.tensor([index])).sum()
+
+        def on_train_batch_end(self, *_):
+            if self.fails_in and self.trainer.fit_loop.epoch_loop.batch_idx + 1 == saved_after:
+                self.trainer.save_checkpoint(tmp_path / "saved.ckpt")
+                raise InterruptedError
+
+    class NumberedIterating(Numbered):
+        def training_step(self, dataloader_iter):
+            return super().training_step(next(dataloader_iter), self.trainer.fit_loop.batch_idx)
+
+    for fails in True, False:
+        with paceline.connect(job, "w") as worker, contextlib.suppress(InterruptedError):
+            kind = NumberedIterating if takes_iterator else Numbered
+            module = kind(worker, accumulate=4, start="numbered")
+            module.fails_in, last = fails, module.model.user(torch.tensor([5])).detach().clone()
+            module.fit(next(tmp_path.glob("saved.ckpt"), None), max_epochs=1)
+    assert not torch.equal(module.model.user(torch.tensor([5])), last)

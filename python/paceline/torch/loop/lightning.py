@@ -56,8 +56,8 @@ class Trainer:
         self._checkpoints.begin_loop(pass_in(plan.batches))
         progress = trainer.fit_loop.epoch_loop.batch_progress
         progress.state_dict = partial(self._saved_progress, progress)
-        limit = trainer.num_training_batches
-        limit = None if math.isinf(limit) else limit
+        rest = trainer.num_training_batches - progress.current.completed  # It may have resumed.
+        limit = rest if 0 < rest < math.inf else None
         return plan._replace(limit=limit, counts_by_loop=True, recount=self._recount)
 
     def _training(self) -> Any:
