@@ -145,6 +145,14 @@ def test_a_loader_that_it_cannot_shard_is_refused(worker, monkeypatch):
         Module(worker).fit()
 
 
+@pytest.mark.parametrize(("accumulate", "limit"), [(2, 1), (2, 4), (2, 5), (4, 5), (4, 9)])
+def test_a_limit_ends_a_passs_group_as_it_does_a_loaders(worker, accumulate, limit):
+    ours = Iterating(worker, shares=True, accumulate=accumulate).fit(limit_train_batches=limit)
+    with paceline.local_cluster(1, replicas=1) as job, paceline.connect(job) as other:
+        theirs = Module(other, accumulate=accumulate).fit(limit_train_batches=limit)
+    assert_close(ours.losses, theirs.losses)
+
+
 def test_a_limit_on_the_batches_ends_a_group(worker):
     """That group is scaled up, so it trains as one batch does with no accumulation."""
     ours = Module(worker, "epoch", accumulate=2, scheduler=[]).fit(limit_train_batches=1)

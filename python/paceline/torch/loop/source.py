@@ -4,6 +4,7 @@ import math
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
+from itertools import islice
 from typing import Any, NamedTuple
 
 from torch import Tensor
@@ -75,6 +76,7 @@ class Source:
         self.name = None if self._pass is None else self._pass.name
         self.is_over_files = isinstance(self._pass, paceline.FilePass)
         self._length = plan.limit or length_of(plan.batches)
+        self._given = 0  # A pass's batches, repeats included.
         sized = None if self._pass else with_sizes(plan.batches)
         self._sized = sized
         # Elsewhere the script's own code would run a step early, and might reuse a buffer.
@@ -111,7 +113,7 @@ class Source:
         step, parts = begun
         drawn = self._own(parts) if self._pass is None else self._of_pass(parts)
         if self._pass is not None and not self.micro_batches:
-            drawn = _with_last(drawn)
+            drawn = self._within_limit(drawn)
         if self._foresees and step.clock >= FRESH_CLOCKS:
             step._after_read = partial(Source._foresee, weakref.ref(self))
         return step, map(self._shown, drawn) if self._learns_ids else drawn
@@ -167,6 +169,13 @@ class Source:
         for part in parts:
             examples, before = self._loop.examples - before, self._loop.examples
             yield Drawn(part, examples)
+
+    def _within_limit(self, of_step: Iterator[Drawn]) -> Iterator[Drawn]:
+        """A pass's step ends where the loop will be left, and takes no item beyond."""
+        rest = (self._plan.limit or 0) - self._given
+        for drawn in _with_last(islice(of_step, rest if rest > 0 else None)):
+            self._given += 1
+            yield drawn
 
     def _shown(self, drawn: Drawn) -> Drawn:
         self._foresight.begin_batch(drawn.batch)
