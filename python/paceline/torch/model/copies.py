@@ -23,7 +23,7 @@ Holding = Callable[[], AbstractContextManager[Mapping[int, Tensor] | None]]
 
 class Copies:
     def __init__(self, model: nn.Module, link: Link, holding: Holding, before_copy: Any) -> None:
-        """`before_copy` is called as copy.deepcopy or pickle comes to a module."""
+        """`before_copy` gets each module that copy.deepcopy or pickle comes to."""
         self._holding, self._before_copy = holding, before_copy
         self._thread = threading.local()
         for module in (model, *parts_of(model)):
@@ -35,8 +35,8 @@ class Copies:
         """Whether this thread is making a state_dict() whose tables will be copied."""
         return bool(getattr(self._thread, "is_copying", False))
 
-    def _reduce(self, _: nn.Module, method: Any, protocol: int) -> Any:
-        self._before_copy()
+    def _reduce(self, module: nn.Module, method: Any, protocol: int) -> Any:
+        self._before_copy(module)
         # A shallow copy's wrappers would call this module's methods in place of the copy's.
         return tuple(unwrapped(it) if type(it) is dict else it for it in method(protocol))
 

@@ -149,7 +149,7 @@ class Loader:
     def _catch_up(self) -> None:
         """It may move the model on. Never for one table, as in a walk over the parameters."""
 
-    def _before_copy(self) -> None:
+    def _before_copy(self, _: object) -> None:
         self._before_saving()
         if self.step is not None or self._is_busy:
             raise InvalidArgument(

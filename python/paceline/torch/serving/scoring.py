@@ -21,7 +21,7 @@ class Scorer(Served):
     """What attach gives. The model stays attached without it.
 
     The servers keep a version for it only during a call, or from a read outside any call until the
-    next one ends.
+    next one ends. A copy of the model does not keep the version of an earlier copy.
     """
 
     def __init__(self, model: nn.Module, watch: Watch, observer: paceline.Observer) -> None:
@@ -29,6 +29,7 @@ class Scorer(Served):
         self._pin: Pin | None = None
         self._loaded: int | None = None  # The version of the parameters.
         self._keeps_pin = False
+        self._is_pin_of_copy = False  # Of the whole model.
         super().__init__(model, watch, observer.tables())
         if self._weights.rows:
             before = Hook(lambda _, *arguments: self._reads.begin_call(arguments))
@@ -70,12 +71,17 @@ class Scorer(Served):
         with self.reading() as pin:
             return pin.read(rows)
 
-    def _before_copy(self) -> None:
+    def _before_copy(self, module: nn.Module) -> None:
+        """A copy comes to the model once. After any other read, it may be under way already."""
+        if module is self._model and (self._pin is None or self._is_pin_of_copy):
+            with self._calls.block():
+                self._pin_newest(None)
+                self._keeps_pin = self._is_pin_of_copy = True
         with self.reading():
             pass
 
     def _pin_newest(self, timeout: float | None) -> Pin:
-        read_timeout = timeout
+        read_timeout, self._is_pin_of_copy = timeout, False
         self._pin, pin = None, Pin(self._observer, timeout, read_timeout=lambda: read_timeout)
         if pin.version != self._loaded:
             self._watch.require_same_model(pin)

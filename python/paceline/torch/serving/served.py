@@ -59,7 +59,7 @@ class Served(ABC):
     def _release(self) -> None:
         """Something else keeps the model from now on."""
 
-    def _before_copy(self) -> None:  # noqa: B027
+    def _before_copy(self, module: nn.Module) -> None:  # noqa: B027
         """For copy.deepcopy and pickle, which read the model bit by bit."""
 
     @contextmanager
