@@ -7,7 +7,7 @@ import pytest
 import torch
 from loop_support import IDS, Model, a_pass, assert_job_has, command, loss_of, sgd
 from torch.testing import assert_close
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, DistributedSampler
 
 import paceline
 import paceline.torch as pt
@@ -143,6 +143,23 @@ def test_a_loader_that_it_cannot_shard_is_refused(worker, monkeypatch):
     monkeypatch.setattr("paceline.torch.loop.distributed.has_peers", lambda: True)
     with pytest.raises(paceline.InvalidArgument, match="DistributedSampler"):
         Module(worker).fit()
+
+
+def test_a_launchers_ranks_must_say_whose_data_they_have(worker, monkeypatch):
+    class Own(Module):
+        def train_dataloader(self):
+            sampler = DistributedSampler(IDS[:30], 1, 0, shuffle=False)
+            return self.optimizer.steps(DataLoader(IDS[:30], 5, sampler=sampler))
+
+    monkeypatch.setenv("WORLD_SIZE", "2")
+    with pytest.raises(paceline.InvalidArgument, match=r"DistributedSampler\(data, 1, 0\)"):
+        Module(worker).fit()
+    assert_close(Own(worker).fit().losses, Module(None).fit().losses)
+
+
+def test_a_rank_that_has_a_job_to_itself_needs_no_sampler(worker, monkeypatch):
+    monkeypatch.setenv("WORLD_SIZE", "2")
+    assert_close(Module(worker, workers=1).fit().losses, Module(None).fit().losses)
 
 
 @pytest.mark.parametrize(("accumulate", "limit"), [(2, 1), (2, 4), (2, 5), (4, 5), (4, 9)])

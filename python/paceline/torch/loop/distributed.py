@@ -1,5 +1,6 @@
 """Refuses the habits of torch.distributed that would hang, or train examples twice."""
 
+import os
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -69,14 +70,19 @@ def require_no_reducer(model: nn.Module) -> None:
         )
 
 
-def require_sharded(batches: object) -> None:
-    """Lightning shards only a loader that it can see, and steps() hides this one."""
-    if not isinstance(batches, DataLoader) or sampler_role(batches) or not has_peers():
+def require_sharded(batches: object, workers: int) -> None:
+    """Lightning shards only a loader that it can see, and steps() hides this one.
+
+    A Trainer with one device makes no process group, so the launcher's word counts too.
+    """
+    size = os.environ.get("WORLD_SIZE", "")
+    has_ranks = has_peers() or (workers > 1 and size.isdecimal() and int(size) > 1)
+    if not isinstance(batches, DataLoader) or sampler_role(batches) or not has_ranks:
         return
     sampler = getattr(batches.batch_sampler, "sampler", batches.sampler)
     if type(sampler) in (RandomSampler, SequentialSampler):
         raise InvalidArgument(
             "Lightning cannot add its DistributedSampler inside steps(), so every rank would train "
-            "every example. Write DataLoader(data, sampler=DistributedSampler(data)). If each rank "
-            "has data of its own, give that sampler num_replicas=1 and rank=0"
+            "every example. Write DataLoader(data, sampler=DistributedSampler(data, world_size, "
+            "rank)). If each rank has data of its own, write DistributedSampler(data, 1, 0)"
         )

@@ -28,7 +28,7 @@ class StrategySlot:
 
 class Trainer:
     def __init__(self, strategy: Any, loops: Loops, rig: Rig) -> None:
-        self._strategy, self._loops = strategy, loops
+        self._strategy, self._loops, self._workers = strategy, loops, rig.workers
         strategy.training_step = self._training_step
         self._plateaus = Plateaus(strategy)
         self._checkpoints = Checkpoints(strategy, rig)
@@ -38,7 +38,7 @@ class Trainer:
         """Checks a loop that is about to begin, and tells it where Lightning will leave it."""
         if (trainer := self._training()) is None:
             return plan
-        require_sharded(plan.batches)
+        require_sharded(plan.batches, self._workers)
         if trainer.max_steps >= 0 and pass_in(plan.batches) is not None:
             raise InvalidArgument(
                 "the Trainer's max_steps counts only this process's steps, and a pass is shared "
