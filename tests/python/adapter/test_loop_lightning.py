@@ -360,3 +360,27 @@ def test_a_resumed_epoch_ends_its_last_group(job, tmp_path, takes_iterator, save
             module.fails_in, last = fails, module.model.user(torch.tensor([5])).detach().clone()
             module.fit(next(tmp_path.glob("saved.ckpt"), None), max_epochs=1)
     assert not torch.equal(module.model.user(torch.tensor([5])), last)
+
+
+@pytest.mark.parametrize("schedule", [None, "named"])
+@pytest.mark.parametrize("saved_after", [1, 3, 5])
+def test_a_resume_amid_a_group_keeps_lightnings_steps(job, tmp_path, saved_after, schedule):
+    class Saving(Module):
+        def on_train_batch_end(self, _, __, index):
+            if self.fails_in and index + 1 == saved_after:
+                self.trainer.save_checkpoint(tmp_path / "saved.ckpt")
+                raise InterruptedError
+
+    def rates_in(module, ckpt_path):
+        rates = []
+        module.at_batch = lambda _: rates.append(module.optimizer.param_groups[0]["lr"])
+        with contextlib.suppress(InterruptedError):
+            module.fit(ckpt_path)
+        return rates
+
+    for fails in True, False:
+        with paceline.connect(job, "w") as worker:
+            module = Saving(worker, accumulate=2, start="saving", schedule=schedule)
+            module.fails_in = fails
+            ours = rates_in(module, next(tmp_path.glob("saved.ckpt"), None))
+    assert ours == pytest.approx(rates_in(Module(None, accumulate=2), None)[saved_after:])

@@ -56,9 +56,10 @@ class Trainer:
         self._checkpoints.begin_loop(pass_in(plan.batches))
         progress = trainer.fit_loop.epoch_loop.batch_progress
         progress.state_dict = partial(self._saved_progress, progress)
-        rest = trainer.num_training_batches - progress.current.completed  # It may have resumed.
-        limit = rest if 0 < rest < math.inf else None
-        return plan._replace(limit=limit, counts_by_loop=True, recount=self._recount)
+        done = progress.current.completed  # It may have resumed, even amid a group.
+        rest = trainer.num_training_batches - done
+        limit, missed = rest if 0 < rest < math.inf else None, done % wanted
+        return plan._replace(limit=limit, missed=missed, counts_by_loop=True, recount=self._recount)
 
     def _training(self) -> Any:
         """Lightning's trainer, if it is training."""

@@ -45,6 +45,7 @@ class Plan(NamedTuple):
     scheduler: Any
     schedule: str | None
     limit: int | None = None  # After so many batches, the loop will be left.
+    missed: int = 0  # Own batches of its first group that came before it, as before a resume.
     counts_by_loop: bool = False  # Known of whoever calls step(), though it may resume amid one.
     # For whoever counts the batches. It is called as a step begins, and with True after its push.
     recount: Callable[[bool], None] = lambda _: None
@@ -126,7 +127,7 @@ class Source:
     def steps_before(self, step: paceline.Step) -> float:
         """In a pass, all workers' steps count. It is asked before the step draws a batch."""
         if self._pass is None:
-            return self.batches_used() / self.per_step
+            return self._own_steps()
         trained = step.pass_progress().trained
         if self.is_over_files or (self.micro_batches and self._plan.trim):
             return trained
@@ -138,7 +139,7 @@ class Source:
         """Likewise, once the batches have run out. A pass over files does not know."""
         shared = self._pass
         if shared is None:
-            return self.batches_used() / self.per_step
+            return self._own_steps()
         examples = shared.items
         if shared.drop_last:
             examples -= examples % shared.batch
@@ -157,10 +158,17 @@ class Source:
         assert isinstance(self._loop, BatchLoop)
         return self._loop.batches_used()
 
+    def _own_steps(self) -> float:
+        """A first group that has missed some batches counts as whole."""
+        used = self.batches_used()
+        return (used and used + self._plan.missed) / self.per_step
+
     def _own(self, parts: Iterable[Any]) -> Iterator[Drawn]:
         """None is drawn early, since an iterator may reuse its buffer or be asked for its place."""
         for count, part in enumerate(parts, 1):
-            is_last = count == self.per_step or self.batches_used() == self._length
+            used, missed = self.batches_used(), self._plan.missed
+            ends_first_group = missed > 0 and used + missed == self.per_step
+            is_last = count == self.per_step or used == self._length or ends_first_group
             batch, examples = part if self._sized else (part, None)
             yield Drawn(batch, examples, is_last)
 
