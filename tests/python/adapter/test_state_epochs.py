@@ -215,6 +215,24 @@ def test_only_its_own_epoch_may_find_a_pass_finished(job):
     assert in_job(job) == [2] * ROWS
 
 
+def test_an_epoch_is_refused_if_other_epochs_have_finished_all_its_passes(job):
+    def script(run, *names):
+        with launch(job) as (model, optimizer):
+            for _ in [0] if run is None else optimizer.epochs(run, 1):
+                for name in names:
+                    train(model, optimizer, items(name))
+
+    script(None, "a")
+    script("port to epochs()", "a")
+    script("monday", "a", "b")
+    for _ in range(2):
+        with pytest.raises(ValueError, match="as 'monday' has 'b'"):
+            script("tuesday", "b")
+    script("tuesday", "b", "c")
+    script("tuesday", "b", "c")
+    assert in_job(job) == [3] * ROWS
+
+
 def test_an_epoch_that_a_stop_has_cut_short_is_judged_again(job):
     for stops in (True, False):
         with launch(job) as (model, optimizer):

@@ -414,6 +414,8 @@ class Course:
         self._progress.leave_loop()
         self._rollbacks.follow()
         self._progress.require_only_scored()
+        if not self._worker.stopped:
+            self._progress.require_new_data()
         epochs.propose_for_end()
 
     def _end_epoch(self, epochs: Epochs) -> None:

@@ -49,6 +49,7 @@ class Progress:
         self._finished_pass: str | None = None  # If that loop has come to its end for good.
         self._left = 0  # Loops over own batches since the origin that have not run out.
         self._has_trained = False  # Since the origin.
+        self._old_passes: list[tuple[str, str]] = []  # This epoch's that other epochs() finished.
         self._origin: Gap | None = None  # If that is the end of epochs().
         # An epoch's later loops over own batches that have had no gradient so far. A rank may be
         # alone in such a loop, so it keeps its place.
@@ -91,7 +92,7 @@ class Progress:
         return lacking
 
     def count_from(self, place: Place, stage: Stage, gap: Gap | None = None) -> None:
-        self._origin, self._left, self._has_trained = gap, 0, False
+        self._origin, self._left, self._has_trained, self._old_passes = gap, 0, False, []
         self._meeting.go_to(place, stage)
         self._mirror.late_steps.expect(False)
         self.has_own_batches, self._data, self._finished_pass = False, None, None
@@ -108,8 +109,10 @@ class Progress:
         return bool(self.epoch and data.name is None and self._meeting.place.loops)
 
     def begin_loop(self, data: Data, workers: int) -> None:
+        old = []
         if self.epoch is not None and data.name is not None and not data.is_over_files:
-            self._allow_finished(data.name, self.epoch)
+            other = self._allow_finished(data.name, self.epoch)
+            old = [] if other is None else [(data.name, other)]
         if data.name is None and not self.has_own_batches:
             self.edit_under_way.await_release()
         self._workers = workers
@@ -120,6 +123,7 @@ class Progress:
             self._meeting.announce(Stage.JUDGING)
         else:
             self._count_loops(1, data)
+        self._old_passes += old
         self.has_gradient, self._earlier_ticket = False, self._mirror.ticket
         self.is_open, self.steps, self._data, self._finished_pass = True, 0, data, None
 
@@ -200,6 +204,17 @@ class Progress:
             raise InvalidArgument(
                 "this rank has skipped every batch of a loop in which others have trained, and has "
                 "gone on before their steps. Give it no batches there, as in optimizer.steps([])"
+            )
+
+    def require_new_data(self) -> None:
+        """At an epoch's end. Beside a loop that is new, a finished pass may well be skipped."""
+        if self.epoch and self._old_passes and len(self._old_passes) == self._meeting.place.loops:
+            (name, other), (own, number) = self._old_passes[0], self.epoch
+            raise InvalidArgument(
+                f"epoch {number} of '{own}' has trained nothing, since other epochs() have "
+                f"finished all its passes, as '{other}' has '{name}'. Give each epoch's pass a "
+                f"name of its own, as in Pass(f'{own} {{epoch}}', ...). With no new data, leave "
+                "these epochs out"
             )
 
     def note_left(self) -> None:
@@ -292,8 +307,11 @@ class Progress:
             self._left += self._data == Data(None)
             self.is_open = self.is_replay = False
 
-    def _allow_finished(self, name: str, epoch: tuple[str, int]) -> None:
-        """A restart finds its epoch's pass finished. Another epoch's would train nothing."""
+    def _allow_finished(self, name: str, epoch: tuple[str, int]) -> str | None:
+        """A restart finds its epoch's pass finished. Another epoch's would train nothing.
+
+        Gives the name of other epochs() that have finished it.
+        """
         end = self._records.get(f"pass {name}")
         ended_in = epoch if end is None else tuple(end["epoch"] or ())
         if ended_in != epoch and ended_in[:1] == epoch[:1]:
@@ -302,3 +320,4 @@ class Progress:
                 f"nothing. Give each epoch's pass a name, as in Pass(f'{name} {{epoch}}', ...)"
             )
         self._records.worker._skips_finished_passes = ended_in == epoch
+        return None if ended_in in (epoch, ()) else str(ended_in[0])
