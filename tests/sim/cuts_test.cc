@@ -158,6 +158,19 @@ TEST_F(Cuts, LeaveAWorkerTimeToAskAroundEachShard) {
   Deliver();
 }
 
+TEST_F(Cuts, AreNotHeldAgainstAWorkerThatHasYetToTryTheNewPrimary) {
+  plan_.bound = 3;
+  Start(4);
+  job_->network().CutLink(worker(0), job_->Primary(0));
+  Await("a new primary", [&] { return world_.counted("primary changed") == 1; });
+  worker(0).Pause();
+  RunFor(450ms);
+  worker(0).Resume();
+  RunFor(2s);
+  EXPECT_EQ(deaths(), 0);
+  Deliver();
+}
+
 TEST_F(Cuts, DoNotKeepTheLimitOfAReplicaThatMissedAChangeOfMemory) {
   plan_.capacity_bytes = 1 << 20;
   Start(2);

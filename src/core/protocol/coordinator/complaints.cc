@@ -155,8 +155,12 @@ std::vector<std::string> Complaints::Warnings() const {
   return warnings;
 }
 
-bool Complaints::MayBeStale() const {
-  return host_.Now() - outage_at_ < timing::kSlowestProbe + timing::kUsualWorkerSilence;
+bool Complaints::MayBeStale(const Client& client) const {
+  Time changed_at = outage_at_;
+  for (const uint32_t shard : client.beat.silent_shards()) {
+    changed_at = std::max(changed_at, primaries_.named_at(shard));
+  }
+  return host_.Now() - changed_at < timing::kSlowestProbe + timing::kUsualWorkerSilence;
 }
 
 const pb::Node& Complaints::PrimaryOf(uint32_t shard) const {

@@ -24,8 +24,8 @@ class Complaints {
   bool IsCutOff(const Client& client) const;
   // Whether there are workers, and each has a shard that it cannot reach.
   bool AllComplain() const { return workers_ > 0 && complainers_ == workers_; }
-  // Whether complaints may still be about an outage that has ended.
-  bool MayBeStale() const;
+  // Whether its complaints may still be about an outage that has ended, or a former primary.
+  bool MayBeStale(const Client& client) const;
 
   // A sentence for each of the first few machines that workers do not reach.
   std::vector<std::string> Warnings() const;

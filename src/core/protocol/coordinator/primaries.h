@@ -42,6 +42,7 @@ class Primaries {
   uint32_t Likely(uint32_t shard) const { return of(shard).value_or(shards_[shard].preferred); }
   // When the primary was named; 0 if there is none.
   Stamp term(uint32_t shard) const { return shards_[shard].term; }
+  Time named_at(uint32_t shard) const { return shards_[shard].named_at; }
   // Doubles with each change on suspicion of a primary that had not settled.
   int Patience(uint32_t shard) const { return 1 << shards_[shard].strikes; }
 

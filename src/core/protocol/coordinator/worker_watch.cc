@@ -290,7 +290,7 @@ WorkerWatch::Verdict WorkerWatch::Judge(const Worker& worker, bool stalled) cons
 
   if (client.complains_since) {
     const bool at_once =
-        complaints_.IsCutOff(client) && !complaints_.MayBeStale() && !ledger_.InLockstep();
+        complaints_.IsCutOff(client) && !complaints_.MayBeStale(client) && !ledger_.InLockstep();
     return {at_once || waited > stuck ? complaints_.Describe(client) : ""};
   }
   const bool in_step = beat.activity() == Beat::IN_STEP;
