@@ -1,13 +1,10 @@
-# A new max_lr was mixed with the old cycle
+# A new `max_lr` is mixed with the old cycle
 
-Found by an independent test of the fixes to the PyTorch adapter, and in 0.8.0 too. A relaunch with `max_lr=0.01` trained at 0.13.
+**Open.** Found by an independent test of the fixes to the PyTorch adapter. In `epochs()`, a relaunch that changes only a `OneCycleLR`'s `max_lr` mixes it with the old first rate.
 
-**Cause:** `epochs()` saves a group's `initial_lr`, but not its `max_lr`, and scaled only by the rate that the optimizer was made with.
+**Cause:** the job saves a group's `lr` and `initial_lr`, but not its `max_lr`, and the optimizer's own rate has not changed.
 
-**Fix:** a group of a `OneCycleLR` that was made above `epochs()` keeps its own `initial_lr`, and the saved rates are loaded in proportion to that. The present rate is then taken from the cycle's formula, since a new `div_factor` changes its shape.
+**Tried, and undone:** any other `initial_lr` in a group with a cycle was taken for a new peak. But a script may set that itself in a later epoch, or make a second cycle. Its unchanged restart then trained at four or ten times its rate.
+An exact fix needs the saved state to say what each launch had named, which changes its format.
 
-**Wrong guess:** that a new `initial_lr` must be told from one that the script has loaded. A loaded one comes with its own `max_lr`, so either is the script's.
-
-**Limit:** a cycle's length and phases are the job's, as after `load_state_dict()`. So are the bounds of a `CyclicLR`, unless the optimizer's rate changes with them.
-
-**Tests:** `tests/bugs/41-rates/new_max_lr_is_mixed_with_the_old_cycle.py` and `tests/python/adapter/test_loop_relaunch.py`.
+**Tests:** `new_max_lr_is_mixed_with_the_old_cycle.py` is open, and `restart_after_a_cycle_scales_a_later_base.py` guards against that attempt.

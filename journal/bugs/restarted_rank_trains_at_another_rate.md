@@ -8,7 +8,7 @@ Found by an independent test of the fixes for 0.9.0. No release had it. In `epoc
 The launch decides as it comes to an `epochs()`, and holds to that. After its first epoch, only a running peer can have saved another named rate. If no scheduler keeps a base, the worker takes that along with the peer's rates.
 It does not take back one that it has replaced, so ranks may be relaunched with a new rate one by one.
 
-A model of launches showed a second fault: after a launch that had named the reached rate, a new base was divided by that. It is now divided by the scheduler's `initial_lr`.
+A model of launches showed a second fault: after a launch that had named the reached rate, a new base is divided by that. Dividing by the scheduler's `initial_lr` was [tried and undone](lower_rate_after_a_cycle_trains_higher.md), so that stays open, and the model does not draw it.
 
 **What failed on paper:** keeping the base as the group's named rate. A script with the reached rate written into it would then be scaled at its next restart, though it is unchanged.
 

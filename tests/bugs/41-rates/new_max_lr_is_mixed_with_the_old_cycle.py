@@ -6,6 +6,7 @@ Promise: CHANGELOG: "A relaunch with a new rate or `clip_norm` trains with it in
 Cause: Renaming looks only at the rate that the group was made with.
 Kind: wrong answer
 """
+# Open: only the optimizer's own rate counts as named.
 
 import contextlib
 

@@ -7,6 +7,7 @@ Cause: Driven.count_in() sees a size that no epoch's end has saved, and has_othe
 the function with this epoch's variables.
 Kind: needless error
 """
+# Open: needless error.
 # Variants: --top
 
 import contextlib

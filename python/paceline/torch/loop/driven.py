@@ -7,9 +7,14 @@ import torch
 from torch.optim.lr_scheduler import OneCycleLR
 
 from paceline._errors import InvalidArgument
-from paceline.torch.loop.formulas import has_other_formula
 from paceline.torch.loop.overriding import original_class, override
-from paceline.torch.loop.schedulers import count_of, load_state, state_of, steps_of
+from paceline.torch.loop.schedulers import (
+    count_of,
+    has_other_formula,
+    load_state,
+    state_of,
+    steps_of,
+)
 
 Options = dict[str, Any]
 _TRAILS = "paceline_positions"

@@ -10,9 +10,7 @@ from torch.optim.lr_scheduler import ReduceLROnPlateau
 import paceline
 from paceline import _convert
 from paceline._errors import InvalidArgument
-from paceline.torch.loop.cycles import cycled_groups, put_on_own_curve
 from paceline.torch.loop.driven import Driven, rates_of, set_rates
-from paceline.torch.loop.formulas import note_formulas
 from paceline.torch.loop.groups import Groups
 from paceline.torch.loop.naming import Naming
 from paceline.torch.loop.overriding import original_class
@@ -119,8 +117,6 @@ class Rates:
         self._named_clip.setdefault(NAMED_CLIP, self._wrapper.clip_norm)
         others = [each for each in self.schedulers() if each not in self._lasting]
         self._lasting += [each for each in others if id(each) not in self._passing]
-        for each in self._lasting:
-            note_formulas(each)
 
     def require_of_this_epoch(self, scheduler: Any) -> None:
         """Or of none."""
@@ -146,18 +142,14 @@ class Rates:
         """A rate or a clip_norm that this launch has named anew replaces that of the saver."""
         options = self._tables.upgraded(self.groups, saved.get("rates", []))
         self._naming.note_epoch(self._epoch())
-        kept, cycled = self._naming.reconcile(self.groups, options), cycled_groups(self._lasting)
+        kept = self._naming.reconcile(self.groups, options)
         for key, each in self._by_key().items():
             if key in saved:
                 state, trails, bases = (*saved[key], options)[:3]  # Release 0.8.0 saved two.
-                renaming = Renaming(bases, self.groups, kept, cycled)
-                self._restore_scheduler(each, state, trails, renaming)
+                self._restore_scheduler(each, state, trails, Renaming(bases, self.groups, kept))
         if NAMED_CLIP not in saved or saved[NAMED_CLIP] == self._named_clip[NAMED_CLIP]:
             self._wrapper.clip_norm = saved.get("clip_norm", self._wrapper.clip_norm)
-        renaming = Renaming(options, self.groups, kept, cycled)
-        set_rates(self.groups, renaming.options(options))
-        for each in self._lasting if renaming.changes_rates() else ():
-            put_on_own_curve(each)
+        set_rates(self.groups, Renaming(options, self.groups, kept).options(options))
 
     def loaded_since(self, saved: Mapping[str, Any]) -> list[str]:
         """The keys for which the script has brought a later state, rather than other settings."""
@@ -171,7 +163,6 @@ class Rates:
     def _restore_scheduler(self, scheduler: Any, state: Any, trails: Any, to: Renaming) -> None:
         own = state_of(scheduler)
         load_state(scheduler, to.states(state, own))
-        note_formulas(scheduler)
         if has_other_periods(own, state):
             self.resized.append(scheduler)
         if trails or id(scheduler) in self._driven:

@@ -16,39 +16,21 @@ def bases_of(groups: Sequence[Options]) -> list[Options]:
 
 
 class Renaming:
-    """From the bases that were `saved` to those of `groups`. The groups at `kept` have no new one.
-
-    `cycled` has the ids of groups that begin from a cycle's rate, whatever they were made with.
-    """
+    """From the bases that were `saved` to those of `groups`. Those at `kept` have no new one."""
 
     def __init__(
-        self,
-        saved: Sequence[Options],
-        groups: Sequence[Options],
-        kept: Collection[int],
-        cycled: Collection[int],
+        self, saved: Sequence[Options], groups: Sequence[Options], kept: Collection[int]
     ) -> None:
         self._named: dict[int, float] = {}  # By group, where it differs.
         self._bases: dict[int, tuple[float, float]] = {}
         for at, (old, new) in enumerate(zip(saved, bases_of(groups), strict=False)):
             if old.get(NAMED, new[NAMED]) != new[NAMED]:
                 self._named[at] = new[NAMED]
-            if new.get("initial_lr") and new["initial_lr"] == old.get("initial_lr"):
-                continue
-            is_new = at in self._named and at not in kept
-            # The saver may have named a reached rate, but a scheduler has kept the base.
-            is_base = is_new and new.get("initial_lr") == new[NAMED]
-            if (
-                (is_base or id(groups[at]) in cycled)
-                and old.get("initial_lr")
-                and "initial_lr" in new
-            ):
-                self._bases[at] = old["initial_lr"], new["initial_lr"]
-            elif is_new:
-                self._bases[at] = old[NAMED], new[NAMED]
-
-    def changes_rates(self) -> bool:
-        return bool(self._bases)
+                if at in kept:
+                    continue
+                # A cycle has rates of its own, whatever the group was made with.
+                if not new.get("initial_lr") or new["initial_lr"] != old.get("initial_lr"):
+                    self._bases[at] = old[NAMED], new[NAMED]
 
     def options(self, saved: Sequence[Options]) -> list[Options]:
         return [

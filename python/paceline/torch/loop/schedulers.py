@@ -2,13 +2,14 @@
 
 import copy
 import io
+import math
 from collections import deque
 from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 import torch
-from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+from torch.optim.lr_scheduler import LambdaLR, LRScheduler, ReduceLROnPlateau
 
 _MADE, _RATES = "_paceline_schedulers", "_paceline_unscheduled_rates"
 _PERIODS = (
@@ -101,6 +102,16 @@ def has_other_periods(one: Sequence[dict[str, Any]], other: Sequence[dict[str, A
     """Of two states."""
     pairs = zip(one, other, strict=False)
     return any(ours.get(key) != theirs.get(key) for ours, theirs in pairs for key in _PERIODS)
+
+
+def has_other_formula(scheduler: Any) -> bool:
+    """Than gave its last rates. A state holds no function, so a loaded one may be another's."""
+    return any(
+        not math.isclose(base * formula(it.last_epoch), last, rel_tol=1e-6)
+        for it in family_of(scheduler)
+        if isinstance(it, LambdaLR) and it.last_epoch > 0
+        for base, formula, last in zip(it.base_lrs, it.lr_lambdas, it.get_last_lr(), strict=False)
+    )
 
 
 def _is_state(value: Any) -> bool:
