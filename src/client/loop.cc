@@ -188,14 +188,19 @@ void Worker::resume() {
 }
 
 void Worker::stop_job(Timeout timeout) {
-  pb::Command command = state_->With([&](Membership& membership) {
-    if (!state_->unfinished_stop) state_->unfinished_stop = membership.stops().Request();
-    return *state_->unfinished_stop;
+  pb::Command command = state_->driver.With([&](Session& session) {
+    const Stops& stops = state_->Usable(session).stops();
+    std::optional<pb::Command>& request = state_->unfinished_stop;
+    // One that timed out is taken up for as long as any other write is.
+    if (request && session.HasAbandoned(FingerprintOf(*request, {}))) return *request;
+    request = stops.Request();
+    request->set_author(name());
+    return *request;
   });
-  command.set_author(name());
   state_->driver.Run("to stop the job", std::move(command), DeadlineAfter(timeout));
   state_->driver.With([&](Session& session) {
     state_->unfinished_stop.reset();
+    session.membership().stops().OnAsked();
     session.membership().stops().Heed();
   });
 }

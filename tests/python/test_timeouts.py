@@ -140,6 +140,19 @@ def test_a_stop_that_timed_out_counts_once(up):
         assert not b.stopped
 
 
+def test_a_stop_is_new_after_one_that_was_cleared_before_it_landed(up):
+    cluster = up(mode="async", shards=1)
+    with cluster.connect("a") as a:
+        with stalled(cluster):
+            for clears in (True, False):
+                with pytest.raises(paceline.Unavailable):
+                    a.stop_job(timeout=0.1)
+                if clears:
+                    a.clear_stop()
+        a.stop_job()
+        assert a.stopped
+
+
 def test_clearing_covers_a_stop_of_its_own_that_has_yet_to_land(up):
     cluster = up(mode="async", shards=1)
     with cluster.connect("a") as a, cluster.connect("b") as b:

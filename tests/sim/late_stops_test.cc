@@ -28,5 +28,32 @@ TEST_F(LateStop, IsRefusedOnceOthersHaveTrainedAgain) {
   EXPECT_TRUE(IsRefusedAfter(Worker::kBetweenLoops + 3s));
 }
 
+TEST_F(LateStop, IsRefusedIfItsWorkerHasNotHeardOfTheFirst) {
+  plan_.bound = kAsync;
+  Start(3);
+  worker(0).PauseFor(30s);
+  RunFor(3s);
+  job_->network().CutLink(worker(0), job_->ActiveCoordinator());
+  worker(1).StopJob();
+  RunFor(Worker::kBetweenLoops + 1s);
+  worker(0).StopJob();
+  job_->network().MendAll();
+  Await("the refusal", [&] { return world_.counted("late stop refused") > 0; });
+}
+
+TEST_F(LateStop, CountsIfAStepOfItsOwnWorkerOvertakesIt) {
+  plan_.bound = kAsync;
+  Start(1);
+  Await("a step", [&] { return worker(0).computing(); });
+  job_->network().Cut(worker(0), job_->ActiveCoordinator());
+  worker(0).StopJob();
+  worker(0).ClearStop();
+  RunFor(300ms);
+  job_->network().MendAll();
+  RunFor(3s);
+  EXPECT_EQ(ledger().stops(), 1);
+  EXPECT_EQ(worker(0).loops_stopped(), 0);
+}
+
 }  // namespace
 }  // namespace paceline::sim

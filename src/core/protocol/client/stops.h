@@ -13,7 +13,8 @@ namespace paceline {
 // Ranks that decide together each ask for a stop, and a slow one's must not end the loops that the
 // others have begun since. So it only extends the stop that has ended its own loop, to any workers
 // that have connected meanwhile. Once those loops have saved a step, it might as well be meant for
-// them, and the ledger refuses it. Every other request is a new stop.
+// them, and the ledger refuses it. Likewise any request extends a stop that its worker has yet to
+// hear of, so each says that it may. Every other request is a new stop.
 class Stops {
  public:
   Stops(const JobView& job, const CommandQueue& commands) : job_(job), commands_(commands) {}
@@ -29,7 +30,8 @@ class Stops {
 
   bool stopped() const { return Latest() > cleared_; }
   bool heeds_stop() const { return heeded_ > cleared_; }
-  uint64_t cleared() const { return cleared_; }
+  // For steps. One that overtook the worker's own stop must not have the ledger refuse that.
+  uint64_t cleared() const { return std::min(cleared_, job_.ledger.stops()); }
   // That includes a stop of its own that has timed out, and has yet to take effect.
   void Clear() {
     const uint64_t latest = std::max(Latest(), commands_.StopsAskedFor());
@@ -38,14 +40,16 @@ class Stops {
     cleared_ = latest;
   }
 
-  pb::Command Request() {
-    const bool extends = stopped() && has_looped_ && !has_asked_;
-    has_asked_ = true;
+  pb::Command Request() const {
+    const bool is_same = stopped() && has_looped_ && !has_asked_;
+    const uint64_t stops = std::max(job_.ledger.stops(), cleared_);
     pb::Command command;
-    command.mutable_stop()->set_seen(job_.ledger.stops() - (extends ? 1 : 0));
-    command.mutable_stop()->set_extends(extends);
+    command.mutable_stop()->set_seen(stops - (is_same ? 1 : 0));
+    command.mutable_stop()->set_extends(true);
     return command;
   }
+  // A request has been granted, so the next is not for the same stop.
+  void OnAsked() { has_asked_ = true; }
 
  private:
   uint64_t Latest() const {
