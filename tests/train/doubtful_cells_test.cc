@@ -126,5 +126,32 @@ TEST_F(DoubtfulCellsTest, OnlyTrainingSettlesWhatSpacesAre) {
   EXPECT_EQ(Parse(Tags("120 500"), later), Parse(Tags("120500")));
 }
 
+TEST_F(DoubtfulCellsTest, ARowIsNotScoredByAnothersDecimalMark) {
+  const std::string header = "click\tprice\ttags\n";
+  const std::string dear = "1\t1,250\t3\n";
+  const std::string trained = header + dear + "0\t2.5\t5\n";
+  const auto scored = [&](const std::string& rows) { return Scored(trained, header + rows); };
+  const auto refuses = [&](const std::string& rows, const char* words) {
+    EXPECT_THAT([&] { scored(rows); }, testing::ThrowsMessage<InvalidArgument>(HasSubstr(words)));
+  };
+  refuses(dear + "0\t1\t3,5\n", R"(expects a point, but column "tags" holds "3,5")");
+  refuses("0\t2.5\t3\n0\t1,5\t3\n", R"(expects a point, but column "price" holds "1,5")");
+  EXPECT_EQ(scored("0\t2,5\t3\n0\t1,250\t3,5\n"), scored("0\t2.5\t3\n0\t1.25\t3.5\n"));
+  EXPECT_EQ(scored(dear + "0\t2.5\t3,5\n"), scored("1\t1250\t3\n0\t2.5\t3|5\n"));
+}
+
+TEST_F(DoubtfulCellsTest, ARowIsNotScoredByAnothersList) {
+  const std::string trained = Tags("1250");
+  const std::string lists = Tags("1,2,3", "1,250");
+  EXPECT_THROW(Scored(trained, lists), InvalidArgument);
+  EXPECT_EQ(Scored(trained, Tags("1,2,3", "7")), Scored(trained, Tags("1|2|3", "7")));
+  EXPECT_EQ(Scored(lists, lists), Scored(lists, Tags("1|2|3", "1|250")));
+}
+
+TEST_F(DoubtfulCellsTest, PairsThatWereTrainedAsListsAreScoredSo) {
+  const std::string trained = "click\tprice\ttags\n1\t2.5\t3,17\n0\t2\t0,17\n";
+  EXPECT_EQ(Scored(trained, trained).at(1), Parse(trained).at(1).second);
+}
+
 }  // namespace
 }  // namespace paceline

@@ -29,6 +29,7 @@ class CommaEvidence {
 
   // Whether there was a cell such as 1,2,3, which can be no number.
   bool shows_list() const { return !list_.empty(); }
+  const std::string& list() const { return list_; }
   // Whether there was one such as 3,05, which can be no list of ids.
   bool shows_number() const { return shows_number_; }
   // A cell that may be several ids; empty if the column reads well as numbers.

@@ -35,6 +35,7 @@ struct WatchedColumn : Column {
   bool has_pairs = false, has_points = false;
   std::string point_giver;  // The column on whose stray points alone its own would be decimal.
   bool was_of_numbers = comma_numbers;       // In the model's earlier data.
+  bool was_of_lists = comma_lists;           // Likewise.
   bool is_set = false;                       // In the present row.
   bool joined_digits = false;                // It has read a cell such as 108 136 as a number.
   bool is_new = names == Names::kUnsettled;  // No earlier data has had it.
@@ -143,6 +144,36 @@ void NoteIfSplit(WatchedColumn& column, std::string_view name) {
       Excerpt(column.name), Excerpt(cell), Excerpt(column.point_giver)));
 }
 
+// What some cells show of the decimal mark.
+class MarkEvidence {
+ public:
+  // `usual` settles doubt.
+  explicit MarkEvidence(char usual) : usual_(usual) {}
+
+  void Add(const Column& column, std::string_view cell, char mark) {
+    bool& is_shown = mark == '.' ? points_ : commas_;
+    if (is_shown || !ShowsDecimalMark(cell, mark)) return;
+    is_shown = true;
+    if (mark != usual_)
+      dissent_ = fmt::format("column {} holds {}", Excerpt(column.name), Excerpt(cell));
+  }
+
+  char usual() const { return usual_; }
+  bool has_commas() const { return commas_; }
+  bool is_clear() const { return points_ != commas_; }
+  char mark() const {
+    if (!is_clear()) return usual_;
+    return commas_ ? ',' : '.';
+  }
+  // The first cell that shows the other mark than the usual, for a message.
+  const std::string& dissent() const { return dissent_; }
+
+ private:
+  char usual_;
+  bool points_ = false, commas_ = false;
+  std::string dissent_;
+};
+
 class TableParser final : public RowParser {
  public:
   TableParser(TableLayout layout, Lines lines, const ColumnOptions& options)
@@ -151,16 +182,18 @@ class TableParser final : public RowParser {
         has_line_ends_(layout.has_line_ends),
         stray_lines_(layout.columns, options.known_labels),
         unknown_header_(has_header_ || !options.scoring ? nullptr : options.knows),
-        commented_header_(layout, lines.front(), options) {
+        commented_header_(layout, lines.front(), options),
+        earlier_mark_(layout.decimal_mark),
+        marks_(UsualMark(layout)) {
     for (Column& column : layout.columns) columns_.push_back({std::move(column)});
     ForEachCell(lines, NoteCommas);
     const Lines rows = lines.subspan(has_header_ ? 1 : 0);
     ForEachCell(rows, NoteSpaces);
     SettleNames(rows, options.scoring);
     if (options.can_read_again) ReportListsShown();
-    ChooseDecimalMark(lines, layout.decimal_mark, options.scoring);
+    ChooseDecimalMark(lines, options.scoring);
     if (options.scoring) return;
-    if (layout.decimal_mark == ',' && decimal_mark_ == '.') DoubtStrayPoints(lines);
+    if (earlier_mark_ == ',' && decimal_mark_ == '.') DoubtStrayPoints(lines);
   }
 
   Outcome Parse(std::string_view line, Labels* labels, ParsedRow& row) override {
@@ -183,6 +216,7 @@ class TableParser final : public RowParser {
       return Outcome::kNoRow;
     if (labels == nullptr) stray_lines_.Check(line, cells_);
     ReadCells(labels, row);
+    if (labels == nullptr) RequireOwnReading();
     unknown_header_.Add(cells_, row.features);
     return Outcome::kRow;
   }
@@ -255,27 +289,30 @@ class TableParser final : public RowParser {
     }
   }
 
-  // `earlier` is the model's, or 0.
-  void ChooseDecimalMark(Lines lines, char earlier, bool scoring) {
-    bool points = false;
-    bool commas = false;
+  // Spreadsheets that separate with semicolons write decimal commas.
+  static char UsualMark(const TableLayout& layout) {
+    if (layout.decimal_mark != 0) return layout.decimal_mark;
+    return layout.separator == ';' ? ',' : '.';
+  }
+
+  bool HasStrayPoints(const WatchedColumn& column, bool scoring) const {
+    return !column.was_of_numbers && earlier_mark_ == ',' &&
+           (scoring ? column.stray_points : column.settled_stray_points);
+  }
+
+  void ChooseDecimalMark(Lines lines, bool scoring) {
     ForEachCell(lines, [&](const WatchedColumn& column, std::string_view cell) {
-      const bool are_stray = !column.comma_numbers &&
-                             (scoring ? column.stray_points : column.settled_stray_points) &&
-                             earlier == ',';
-      points = points || (MayBeNumber(column, ",") && !are_stray && ShowsDecimalMark(cell, '.'));
-      const bool are_pairs = column.comma_pairs && !column.commas.shows_number();
-      commas = commas || (MayBeNumber(column, ",") && !are_pairs && ShowsDecimalMark(cell, ','));
+      if (!MayBeNumber(column, ",")) return;
+      if (!HasStrayPoints(column, scoring)) marks_.Add(column, cell, '.');
+      if (!column.comma_pairs || column.commas.shows_number()) marks_.Add(column, cell, ',');
     });
-    // If in doubt: spreadsheets that separate with semicolons write decimal commas.
-    const bool usual = earlier == 0 ? separator_ == ';' : earlier == ',';
-    decimal_mark_ = (points == commas ? usual : commas) ? ',' : '.';
-    needs_mark_ = points != commas;
-    if (!commas || decimal_mark_ != ',') return;
+    decimal_mark_ = marks_.mark();
+    needs_mark_ = marks_.is_clear();
+    if (scoring || !marks_.has_commas() || decimal_mark_ != ',') return;
     ForEachCell(lines, [&](WatchedColumn& column, std::string_view cell) {
       if (!ShowsDecimalMark(cell, '.')) return;
       column.stray_points = true;
-      if (earlier == 0) column.settled_stray_points = true;
+      if (earlier_mark_ == 0) column.settled_stray_points = true;
     });
   }
 
@@ -291,6 +328,44 @@ class TableParser final : public RowParser {
     });
     for (WatchedColumn& column : columns_) {
       if (are_stray && (!column.stray_points || column.comma_numbers)) column.point_giver = giver;
+    }
+  }
+
+  // By the model and the present row alone.
+  MarkEvidence MarksOfRow() const {
+    MarkEvidence marks(marks_.usual());
+    for (size_t i = 0; i < columns_.size(); ++i) {
+      const WatchedColumn& column = columns_[i];
+      if (!MayBeNumber(column, ",", column.was_of_lists)) continue;
+      if (!HasStrayPoints(column, /*scoring=*/true)) marks.Add(column, cells_[i], '.');
+      if (!column.comma_pairs) marks.Add(column, cells_[i], ',');
+    }
+    return marks;
+  }
+
+  // No score may depend on another row. Where the file and the row differ, either may be right.
+  void RequireOwnReading() const {
+    const MarkEvidence own = MarksOfRow();
+    for (size_t i = 0; i < columns_.size(); ++i) {
+      const WatchedColumn& column = columns_[i];
+      const std::string_view cell = cells_[i];
+      if (own.mark() == decimal_mark_ && column.comma_lists == column.was_of_lists) continue;
+      if (!column.IsFeature() || !MayBeNumber(column, cell, column.was_of_lists)) continue;
+      const bool is_list = !MayBeNumber(column, cell);
+      const auto number = is_list ? std::nullopt : ParseSavedNumber(cell, decimal_mark_);
+      if (number == ParseSavedNumber(cell, own.mark())) continue;
+      if (is_list) {
+        throw InvalidArgument(fmt::format(
+            "column {0} holds {1}, which may be a number or a list, since it also holds {2} and "
+            "the model knows no such lists there: pass --multi {0}, or mend that cell",
+            Excerpt(column.name), Excerpt(cell), Excerpt(column.commas.list())));
+      }
+      throw InvalidArgument(fmt::format(
+          "column {0} holds {1}, which depends on the decimal mark. With this separator the model "
+          "expects a {2}, but {3}: write every fraction with a {2}, and give a column of lists to "
+          "--multi",
+          Excerpt(column.name), Excerpt(cell), own.usual() == '.' ? "point" : "comma",
+          (own.mark() == own.usual() ? marks_ : own).dissent()));
     }
   }
 
@@ -365,10 +440,14 @@ class TableParser final : public RowParser {
   }
 
   static bool MayBeNumber(const WatchedColumn& column, std::string_view cell) {
+    return MayBeNumber(column, cell, column.comma_lists);
+  }
+
+  static bool MayBeNumber(const WatchedColumn& column, std::string_view cell, bool comma_lists) {
     if (column.kind == Kind::kMulti)
       return column.IsUntyped() && !Has(cell, ',') && !Has(cell, ' ');
     return column.kind != Kind::kIgnored && column.kind != Kind::kCategory &&
-           !(column.comma_lists && Has(cell, ',')) &&
+           !(comma_lists && Has(cell, ',')) &&
            !(column.kind == Kind::kAny && column.spaces == Spaces::kLists && AreSpacedDigits(cell));
   }
 
@@ -417,6 +496,8 @@ class TableParser final : public RowParser {
   StrayLines stray_lines_;
   UnknownHeader unknown_header_;
   CommentedHeader commented_header_;
+  char earlier_mark_;   // The model's, or 0.
+  MarkEvidence marks_;  // Of the first lines.
   char decimal_mark_ = '.';
   bool needs_mark_ = false;
   std::vector<WatchedColumn> columns_;
