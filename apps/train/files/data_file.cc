@@ -102,7 +102,7 @@ class DataFile {
     for (std::optional<std::string_view> text; head.size() < kLinesToPreview && (text = Next());) {
       if (!head.empty() || !HasOnly(*text, kFiller)) {
         head.emplace_back(*text);
-      } else if (options.scoring && !HasOnly(*text, " ")) {
+      } else if (options.scoring) {
         fillers.emplace_back(*text, line_);
       }
       if (head.size() == 1) head_line_ = line_;
