@@ -277,12 +277,18 @@ TEST_F(FolderDiskTest, RefusesAnotherJobOrShard) {
       [&] {
         FolderDisk(folder_, "job-b", {2, 8});
       },
-      ThrowsMessage<Error>(AllOf(HasSubstr("job-a"), HasSubstr("job-b"))));
+      ThrowsMessage<Error>(AllOf(HasSubstr("job-a"), HasSubstr("job-b"), HasSubstr("`id`"))));
+  EXPECT_THAT(
+      [&] {
+        FolderDisk(folder_, "job-a", {3, 8});
+      },
+      ThrowsMessage<Error>(HasSubstr("put back this server's `shard`")));
   EXPECT_THAT(
       [&] {
         FolderDisk(folder_, "job-a", {2, 4});
       },
-      ThrowsMessage<Error>(AllOf(HasSubstr("2 of 8"), HasSubstr("2 of 4"))));
+      ThrowsMessage<Error>(AllOf(HasSubstr("2 of 8"), HasSubstr("2 of 4"),
+                                 HasSubstr("made with 8 shards, and its file now lists 4"))));
 }
 
 TEST_F(FolderDiskTest, ADamagedIdentityAdmitsOnlyTheOwner) {

@@ -1,5 +1,6 @@
 #include "runtime/storage/folder_disk.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
@@ -19,13 +20,35 @@ std::string OwnerName(std::string_view job_id, ShardIndex shard) {
   return fmt::format("shard {} of {} in job {}", shard.index, shard.count, job_id);
 }
 
-// None if the file is missing or too damaged to tell. The first of `owners` is this replica.
-std::optional<FileHeader> CheckOwner(const fs::path& file, const std::vector<std::string>& owners) {
+// A wrong job file has every replica say this at once, so it never advises giving up a folder.
+std::string Remedy(const std::string& owner, uint32_t shards,
+                   const std::vector<std::string>& job_ids) {
+  const std::vector<std::string> words = absl::StrSplit(owner, absl::MaxSplits(' ', 6));
+  if (words.size() != 7 || std::ranges::find(job_ids, words[6]) == job_ids.end()) {
+    return "Keep the folder. If the job file's `id` was changed or another disk is mounted, put "
+           "that back. If this is a new job, give it another `data_dir`";
+  }
+  if (words[3] == std::to_string(shards)) {
+    return "Keep the folder, and put back this server's `shard` and `data_dir` in the job file, "
+           "or its own disk";
+  }
+  return fmt::format(
+      "The job was made with {} shards, and its file now lists {}. Keep the folder, stop the job, "
+      "and put back the file's earlier `[[server]]` entries. For another number of shards, then "
+      "take a checkpoint and restore it into a new job",
+      words[3], shards);
+}
+
+// None if the file is missing or too damaged to tell. The first of `job_ids` is the job's own.
+std::optional<FileHeader> CheckOwner(const fs::path& file, ShardIndex shard,
+                                     const std::vector<std::string>& job_ids) {
   if (!fs::exists(file)) return std::nullopt;
   std::optional<FileHeader> header = RecordReader(file).ReadHeader();
-  if (header && std::ranges::find(owners, header->owner) == owners.end()) {
-    throw Error(fmt::format("{} belongs to {}, but this replica is {}. Give it an empty folder",
-                            file.string(), header->owner, owners[0]));
+  const auto owns = [&](const std::string& id) { return header->owner == OwnerName(id, shard); };
+  if (header && std::ranges::none_of(job_ids, owns)) {
+    throw Error(fmt::format("{} belongs to {}, but this replica is {}. {}", file.string(),
+                            header->owner, OwnerName(job_ids[0], shard),
+                            Remedy(header->owner, shard.count, job_ids)));
   }
   return header;
 }
@@ -40,14 +63,14 @@ FolderDisk::FolderDisk(const fs::path& folder, std::string_view job_id, ShardInd
   if (!folder_.TryLock()) {
     throw Error(fmt::format("{} is in use by another Paceline process", folder.string()));
   }
-  std::vector<std::string> owners = {owner_};
-  for (const std::string& id : former_ids) owners.push_back(OwnerName(id, shard));
+  std::vector<std::string> job_ids = former_ids;
+  job_ids.emplace(job_ids.begin(), job_id);
   // Every file names its owner, so a damaged identity file neither stops the replica nor opens the
   // folder to another job.
   const fs::path identity = folder / kIdentityName;
-  const std::optional<FileHeader> found = CheckOwner(identity, owners);
-  CheckOwner(SnapshotFile(), owners);
-  for (const fs::path& segment : log_.SegmentFiles()) CheckOwner(segment, owners);
+  const std::optional<FileHeader> found = CheckOwner(identity, shard, job_ids);
+  CheckOwner(SnapshotFile(), shard, job_ids);
+  for (const fs::path& segment : log_.SegmentFiles()) CheckOwner(segment, shard, job_ids);
   File::SyncFolderAndFiles(folder);  // The replica will vouch for all that it reads.
   // From here on, earlier releases and former owners refuse the folder.
   if (!found || found->owner != owner_ || found->version != kStorageFormat.version) {
@@ -70,9 +93,8 @@ std::optional<uint32_t> FolderDisk::ShardIn(const fs::path& folder, uint32_t sha
       };
       if (std::ranges::any_of(job_ids, owns)) return shard;
     }
-    throw Error(
-        fmt::format("{} belongs to {}, but this is a spare of job {}. Give it an empty folder",
-                    file.string(), header->owner, job_ids.at(0)));
+    throw Error(fmt::format("{} belongs to {}, but this is a spare of job {}. {}", file.string(),
+                            header->owner, job_ids.at(0), Remedy(header->owner, shards, job_ids)));
   }
   return std::nullopt;
 }
