@@ -18,9 +18,9 @@ int Up(const UpOptions& options) {
   LocalCluster cluster = LocalCluster::Create(options.job, options.shape, {.owned = false});
   cluster.Up(FromSeconds(options.timeout));
   if (options.supervise) cluster.StartSupervisor();
-  if (options.checkpoint_every) cluster.StopCheckpoints();
+  if (options.checkpoint_every) cluster.SetCheckpointSeconds(*options.checkpoint_every);
   const bool in_memory = cluster.job().durability == Durability::kMemory;
-  if (const double every = options.checkpoint_every.value_or(in_memory ? 600 : 0); every > 0) {
+  if (const double every = cluster.CheckpointSeconds().value_or(in_memory ? 600 : 0); every > 0) {
     cluster.StartCheckpoints(FromSeconds(every));
   }
   const auto shards = cluster.job().ShardNodes();
@@ -40,8 +40,8 @@ const CliCommand kUp("up", "Start a local cluster, or those of its nodes that ar
                        AddShapeOptions(app, options->shape);
                        app.add_flag("--supervise", options->supervise, "Restart nodes that die");
                        app.add_option("--checkpoint-every", options->checkpoint_every,
-                                      "Keep three checkpoints in the job's folder (default: 600 in "
-                                      "memory, else 0 for never)")
+                                      "Keep three checkpoints in the job's folder, until `down` "
+                                      "(default: 600 in memory, else 0 for never)")
                            ->type_name("SECONDS")
                            ->check(CLI::Range(0.0, 1e9));
                        AddTimeoutOption(app, options->timeout);

@@ -1,5 +1,6 @@
 #include "admin/local_cluster/local_cluster.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/ranges.h>
@@ -225,10 +226,21 @@ void LocalCluster::StartCheckpoints(Duration every) {
                   "--every", fmt::to_string(ToSeconds(every)), "--at-exit", "--timeout", "5"});
 }
 
-void LocalCluster::StopCheckpoints() {
+void LocalCluster::SetCheckpointSeconds(double seconds) {
   const FolderLock lock(path());
   if (auto checkpointer = Find(kCheckpointer)) StopProcesses({&*checkpointer, 1}, SIGTERM);
   remove(PidFile(job_, kCheckpointer));
+  // An empty file stands for 0, so that checkpoints can be turned off on a disk that they filled.
+  WritePrivateFile(RunFile(kCheckpointer, kInterval), seconds > 0 ? fmt::to_string(seconds) : "");
+}
+
+std::optional<double> LocalCluster::CheckpointSeconds() const {
+  const FolderLock lock(path());
+  const fs::path file = RunFile(kCheckpointer, kInterval);
+  if (!exists(file)) return std::nullopt;
+  const std::string text = ReadFile(file);
+  double seconds = 0;
+  return text.empty() || absl::SimpleAtod(text, &seconds) ? std::optional(seconds) : std::nullopt;
 }
 
 void LocalCluster::ReviveCheckpoints(std::vector<std::string> command) {
@@ -283,6 +295,7 @@ std::string LocalCluster::Down(const DownOptions& options) {
   }
   Kill(kSupervisor);
   remove(PidFile(job_, kCheckpointer));
+  remove(RunFile(kCheckpointer, kInterval));
   StopAll(NodeKind::kServer, SIGTERM);
   // etcd has synced all that it answered, and on SIGTERM would wait seconds to hand over its lead.
   StopAll(NodeKind::kEtcd, SIGKILL);

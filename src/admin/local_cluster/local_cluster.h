@@ -72,7 +72,9 @@ class LocalCluster {
   // Leaves a process that saves checkpoints in the job's folder, and one more when it is stopped,
   // unless there is one already.
   void StartCheckpoints(Duration every);
-  void StopCheckpoints();
+  // Stops that process, and records the interval that the operator wants until Down. 0 is never.
+  void SetCheckpointSeconds(double seconds);
+  std::optional<double> CheckpointSeconds() const;
   // Runs that process's command again, if it has ended without being stopped.
   void ReviveCheckpoints(std::vector<std::string> command);
   // Stops every node in good order. Without a log, it first has every replica save, and if one
@@ -116,6 +118,7 @@ class LocalCluster {
   class EtcdStarter;
 
   static constexpr std::string_view kStartedBefore = ".started";  // Marks an etcd member in run/.
+  static constexpr std::string_view kInterval = ".every";         // Of the checkpointer, in run/.
 
   LocalCluster(Job job, LaunchOptions options);
   std::filesystem::path RunFile(std::string_view name, std::string_view extension) const;
