@@ -13,6 +13,43 @@ struct MoveOptions : ActionOptions {
   std::string to;
 };
 
+// What would stop with the place. A replica is among it only if the entries of its host name unlike
+// zones. We cannot tell which of those is wrong, so it is named and not moved.
+std::vector<std::string> Staying(const Report& report, const std::string& place,
+                                 const pb::Status& after) {
+  const std::set<std::string> named = SelectNodes(report, {place});
+  const std::set<std::string> there = NodesThatStopWith(report, {place});
+  std::vector<std::string> staying;
+  for (const NodeReport& node : report.nodes) {
+    if (!there.contains(node.name)) continue;
+    const bool is_missed = !named.contains(node.name) && FindAssigned(after, node.name) != nullptr;
+    if (node.kind != NodeKind::kServer || is_missed) staying.push_back(node.name);
+  }
+  return staying;
+}
+
+void SayWhatStays(const std::string& place, const std::vector<std::string>& staying,
+                  const pb::Status& after) {
+  std::vector<std::string> replicas;
+  std::vector<std::string> others;
+  for (const std::string& name : staying) {
+    (FindAssigned(after, name) != nullptr ? replicas : others).push_back(name);
+  }
+  if (replicas.empty()) {
+    fmt::print("No shard depends on {} now.\n", place);
+  } else {
+    fmt::print(
+        "Not moved: {0}. The job file puts each in another zone, but on a host with an entry in "
+        "{1}. If that host is in {1}, drain it by its name. Correct the wrong `zone`.\n",
+        fmt::join(replicas, ", "), place);
+  }
+  if (others.empty()) return;
+  fmt::print(
+      "Still there: {}. Move coordinators and etcd's members before you retire it, and ask "
+      "`paceline can-stop {}` first.\n",
+      fmt::join(others, ", "), place);
+}
+
 int Move(const MoveOptions& options, bool one_replica) {
   Reporter reporter(options.job);
   const Report report = reporter.Take();
@@ -40,10 +77,7 @@ int Move(const MoveOptions& options, bool one_replica) {
     throw InvalidArgument(
         fmt::format("the slot of {} has gone to another spare than {}", options.place, options.to));
   }
-  std::vector<std::string> staying;
-  for (const NodeReport& node : report.nodes) {
-    if (node.kind != NodeKind::kServer && named.contains(node.name)) staying.push_back(node.name);
-  }
+  const std::vector<std::string> staying = Staying(report, options.place, after);
   std::vector<std::string> refilled;
   for (const pb::Status::Replica& spare : before.spares()) {
     const std::string& name = spare.node().name();
@@ -56,13 +90,7 @@ int Move(const MoveOptions& options, bool one_replica) {
                {"sees_etcd", report.ShowsEtcd()}});
     return 0;
   }
-  fmt::print("No shard depends on {} now.\n", options.place);
-  if (!staying.empty()) {
-    fmt::print(
-        "Still there: {}. Move coordinators and etcd's members before you retire it, and ask "
-        "`paceline can-stop {}` first.\n",
-        fmt::join(staying, ", "), options.place);
-  }
+  SayWhatStays(options.place, staying, after);
   if (!one_replica && !report.ShowsEtcd()) {
     fmt::print(
         "This folder cannot tell whether etcd has a member there. Before you retire it, ask "
