@@ -65,7 +65,8 @@ class _Around:
 
     def remove(self) -> None:
         self._wrapper = None  # module.compile() may have kept this.
-        self.take_from(vars(self._module))
+        if vars(self._module).get(self._method) is self:  # The script may have assigned another.
+            self.take_from(vars(self._module))
 
     def take_from(self, attributes: dict[str, Any]) -> None:
         attributes.pop(self._method, None)
