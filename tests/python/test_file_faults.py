@@ -8,6 +8,7 @@ import time
 from datetime import datetime
 from decimal import Decimal
 
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -132,6 +133,36 @@ def test_decimals_are_not_rounded_to_share_a_batch(nest):
     floats = pa.table({"id": [nest(0.5)]})
     assert parquet.Parquet.join([exact, floats]) is None
     assert parquet.Parquet.join([floats, exact]) is None
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "kind", "other"),
+    [
+        (([2**60 + 1], "int64"), ([None], "Int64"), "Int64", 2),
+        (([2**60 + 1], "Int64"), ([None], "Int64"), "Int64", "2"),  # They are joined by a cast.
+        (([2**60 + 1], None), ([None], "Int32"), "Int64", 2),
+        (([None], "Int32"), ([2**60 + 1], "int64"), "Int64", 2),
+        (([2**63 + 1], "uint64"), ([None], "UInt8"), "UInt64", 2),
+        (([2**60 + 1], "int64"), ([None], "int64[pyarrow]"), "int64[pyarrow]", 2),
+        (([1], "Int32"), ([0.5], "float64"), "float64", 2),
+        (([1], "int32"), ([2**60 + 1], "int64"), "int64", 2),
+    ],
+)
+def test_a_joined_batch_keeps_its_values_in_pandas(first, second, kind, other):
+    def table(ids, dtype, other):
+        frame = pd.DataFrame({"id": pd.array(ids, dtype or "int64"), "other": [other]})
+        made = pa.Table.from_pandas(frame)
+        return made if dtype else made.replace_schema_metadata()
+
+    ids = parquet.Parquet.join([table(*first, 1), table(*second, other)]).to_pandas()["id"]
+    assert ids.dtype == kind
+    assert [None if it is pd.NA else it for it in ids.tolist()] == first[0] + second[0]
+
+
+@pytest.mark.parametrize("note", ["{", "[1]", '{"columns": [{}]}'])
+def test_a_note_for_pandas_that_cannot_be_read_does_not_part_a_batch(note):
+    plain = pa.table({"id": [1]})
+    assert len(parquet.Parquet.join([plain, plain.replace_schema_metadata({"pandas": note})])) == 2
 
 
 @pytest.mark.parametrize("nest", [lambda it: it, lambda it: [it], lambda it: {"in": it}])
