@@ -1,0 +1,39 @@
+"""A script takes `advance = scheduler.step` above its first loop, and calls that after each step.
+With `scheduler=` and a StepLR, the rate decays twice as fast, and there is no error.
+
+A refusal must say what to write, and come before a wrong rate. The control calls scheduler.step().
+Kind: wrong answer
+Promise: docs/pytorch.md, rule 4: "Your own scheduler.step() adds nothing to that"
+Cause: the first loop overrides the scheduler's step(), which a method that is bound already misses.
+"""
+
+import torch
+
+import paceline
+import paceline.torch as pt
+
+import verdict
+
+RIGHT = [1, 1, 0.5, 0.5, 0.25, 0.25]
+
+
+def main(job, _, control):
+    model, rates = torch.nn.Linear(1, 1), []
+    with paceline.connect(job) as worker:
+        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
+        scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 2, 0.5)
+        advance = (lambda: scheduler.step()) if control else scheduler.step
+        try:
+            for _ in optimizer.steps(range(6), scheduler=scheduler):
+                rates.append(optimizer.param_groups[0]["lr"])
+                model.weight.sum().backward()
+                optimizer.step()
+                advance()
+        except paceline.InvalidArgument as error:
+            print(f"refused after the rates {rates}: {error}")
+            return control or rates != RIGHT[: len(rates)] or "scheduler.step()" not in str(error)
+    print(f"the rates are {rates}, and PyTorch's are {RIGHT}")
+    return rates != RIGHT
+
+
+verdict.conclude(verdict.on_cluster, main)
