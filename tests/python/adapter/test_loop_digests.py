@@ -84,6 +84,25 @@ def test_a_large_source_is_known_in_any_order(make):
     assert first.in_order is None or first.in_order != again.in_order
 
 
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda it: [it],
+        lambda it: [it.view(torch.bfloat16)],
+        lambda it: DataLoader(TensorDataset(it)),
+        lambda it: DataLoader(torch.ones(4), sampler=it),
+        lambda it: DataLoader(torch.ones(4), sampler=list(it)),
+        lambda it: DataLoader(Subset(np.ones(4), list(it))),
+        lambda it: DataLoader(Subset(np.ones(4), it)),
+    ],
+)
+def test_tensors_stay_as_they_were(make):
+    tensor = torch.arange(4)
+    assert all(digests.of_source(make(tensor)))
+    assert (tensor.tolist(), tensor._version) == ([0, 1, 2, 3], 0)
+    tensor.resize_(100)
+
+
 def test_a_batch_is_not_taken_apart():
     one_hot = torch.eye(4)
     assert digests.of_source(list(one_hot[:2]))[0] != digests.of_source(list(one_hot[2:]))[0]

@@ -15,7 +15,6 @@ from torch import Tensor
 
 ARRAYS = Tensor, torch.nn.Parameter, np.ndarray, np.memmap  # Another subclass may hold more.
 _NUMBERS = {int, float, bool, complex, NoneType}
-_INTEGERS = {1: torch.int8, 2: torch.int16}
 _DEEPEST = 16
 _MOST_VALUES = 2**20
 _BYTES_AT_A_TIME = 2**22
@@ -60,23 +59,31 @@ class Hasher:
         """As of_value(array[it]) for each, but faster."""
         if _holds_objects(array):
             return [self.of_value(array[it]) for it in positions]
+        array = array.detach() if isinstance(array, Tensor) else array
         size = math.prod(array.shape[1:]) * array.itemsize
         self.spend(size * len(positions))
         label, count = _label_of(array, array.shape[1:]), _BYTES_AT_A_TIME // max(size, 1) + 1
         hashes = []
         for first in range(0, len(positions), count):
-            chosen = np.array(positions[first : first + count])
-            if chosen.ndim != 1 or chosen.dtype.kind != "i":
-                raise TypeError(chosen.dtype)
+            chosen = np.array([_index_of(it) for it in positions[first : first + count]])
             data = _bytes_of(array[chosen])
             hashes += [_hash(label, data[at * size : (at + 1) * size]) for at in range(len(chosen))]
         return hashes
 
 
-def _hash(label: str, data: bytes) -> bytes:
+def _hash(label: str, data: bytes | memoryview) -> bytes:
     whole = hashlib.sha256(f"{label}\0".encode())
     whole.update(data)
     return whole.digest()
+
+
+def _index_of(position: Any) -> int:
+    """NumPy must not see a tensor of the script's."""
+    if type(position) is not int and getattr(position, "ndim", None) == 0:
+        position = position.item()
+    if type(position) is not int:
+        raise TypeError(type(position))
+    return position
 
 
 def _members_of(value: Any) -> Any:
@@ -110,12 +117,11 @@ def _label_of(array: Any, shape: tuple[int, ...]) -> str:
     return f"{dtype if isinstance(array, Tensor) or dtype.names else dtype.str} {tuple(shape)}"
 
 
-def _bytes_of(array: Any) -> bytes:
+def _bytes_of(array: Any) -> memoryview:
+    """Of a copy, since numpy() keeps a tensor from ever being resized."""
     if not isinstance(array, Tensor):
-        return bytes(array.tobytes())
+        return memoryview(array.tobytes())
     if array.is_quantized or array.is_nested:
         raise TypeError(array.dtype)
-    try:
-        return array.numpy(force=True).tobytes()
-    except TypeError:  # NumPy lacks some types, such as bfloat16.
-        return array.detach().view(_INTEGERS[array.itemsize]).numpy(force=True).tobytes()
+    copy = array.detach().to("cpu", copy=True, memory_format=torch.contiguous_format)
+    return copy.flatten().view(torch.uint8).numpy().data  # NumPy lacks types such as bfloat16.
