@@ -13,6 +13,6 @@
 - A loop that was left early was known in any order, though its first rows then differ. Now it is known only in the same order.
 - A loop with no recorded digest was passed over. Now it is trained, as is one whose digest is of the earlier kind.
 
-**Cost.** More data [is trained again](kill_amid_own_batches_trains_them_again.md), as in 0.8.0. In `epochs()`, a loop hashes each of its rows as it begins, which takes a few seconds for a million.
+**Cost.** More data [is trained again](kill_amid_own_batches_trains_them_again.md), as in 0.8.0. In `epochs()`, a loop hashes each of its rows as it begins, for [up to about a second](hash_of_many_columns_takes_gigabytes.md).
 
 **Test.** The script of this name, `test_loop_digests.py`, which also compares random sources with what they yield, and `test_a_loop_that_was_left_is_known_only_in_the_same_order`.

@@ -6,6 +6,6 @@
 
 **Fix.** It is a SHA-256 of every byte, with types and shapes.
 
-**Cost.** In `epochs()`, each batch of a stream is copied to the host and hashed. To bound that, a batch of over 16 MiB has no digest, and [is trained again](kill_amid_own_batches_trains_them_again.md).
+**Cost.** In `epochs()`, each batch of a stream is copied to the host and hashed. Past [a bound](hash_of_many_columns_takes_gigabytes.md), a batch has no digest, and [is trained again](kill_amid_own_batches_trains_them_again.md).
 
 **Test.** The script of this name, and `test_loop_digests.py`.

@@ -22,6 +22,7 @@ from torch.utils.data import (
 )
 
 from paceline.torch.loop import digests
+from paceline.torch.loop.hashes import Hasher
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning", "ignore::UserWarning")
 Record = dataclasses.make_dataclass("Record", ["value"])
@@ -112,10 +113,19 @@ def test_data_that_it_does_not_read_has_no_digest(tmp_path):
     mapped = np.memmap(tmp_path / "holes", np.uint8, "w+", shape=(2**19, 2**10))
     windows = TensorDataset(torch.zeros(2**20).unfold(0, 2**19, 1))
     shared = [(torch.zeros(2**24),)] * 2**16
-    for data in mapped, torch.from_numpy(mapped), [0] * 2**21, windows, shared:
+    columns, small = TensorDataset(*torch.zeros(40, 2**15)), [torch.zeros(1)] * 2**17
+    objects = [np.broadcast_to(np.array([1], object), [2**40])]
+    costly = columns, small, objects, [[10**4000] * 2**19]
+    for data in mapped, torch.from_numpy(mapped), [0] * 2**21, windows, shared, *costly:
         assert not any(digests.of_source(DataLoader(data)))
     assert not any(digests.of_source(DataLoader(ConcatDataset([UserList([1])]))))
     assert all(digests.of_source(DataLoader(Subset(mapped, [1, 2]))))
+
+
+def test_the_batches_of_a_loop_share_one_bound():
+    hasher, batch = Hasher(), [0] * 400_000
+    found = [digests.of_batch(it, hasher) for it in (batch, batch, batch, 0)]
+    assert found == [digests.of_batch(batch)] * 2 + [None] * 2
 
 
 @pytest.mark.parametrize(

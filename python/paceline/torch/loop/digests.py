@@ -2,6 +2,7 @@
 
 import base64
 import bisect
+import math
 import operator
 import sys
 from collections import defaultdict, deque
@@ -26,7 +27,6 @@ from torch.utils.data import (
 from paceline.torch.loop.hashes import ARRAYS, Hasher, joined
 from paceline.torch.loop.sizes import is_bar
 
-_MOST_OF_A_SOURCE, _MOST_OF_A_BATCH = 2**28, 2**24  # In bytes. A stream pays at each step.
 _SEQUENCES = list, tuple, range, deque
 
 
@@ -43,10 +43,13 @@ class _Order(NamedTuple):
     is_shuffled: bool = False
 
 
-def of_batch(batch: Any) -> str | None:
-    """None if it holds anything but plain values, arrays, tensors and containers of those."""
+def of_batch(batch: Any, hasher: Hasher | None = None) -> str | None:
+    """None if it holds anything but plain values, arrays, tensors and containers of those.
+
+    The batches of one loop share a hasher, which bounds their cost together.
+    """
     with suppress(Exception):  # Also if it has no plain bytes, as a sparse or nested tensor.
-        return _text(Hasher(_MOST_OF_A_BATCH).of_value(batch))
+        return _text((hasher or Hasher()).of_value(batch))
     return None
 
 
@@ -56,7 +59,7 @@ def of_source(batches: Any) -> Digests:
         return of_source(batches.iterable)
     if type(batches) is range:
         return Digests(of_batch(batches), of_batch(batches))
-    hasher = Hasher(_MOST_OF_A_SOURCE)
+    hasher = Hasher()
     with suppress(Exception):
         if isinstance(batches, DataLoader):
             data, order = batches.dataset, _order_of_loader(batches, hasher)
@@ -91,8 +94,10 @@ def _order_of_loader(loader: Any, hasher: Hasher) -> _Order:
 
 def _order_of(sampler: Any, hasher: Hasher) -> _Order:
     kind = type(sampler)
-    if kind in (SequentialSampler, DistributedSampler):  # The latter has a seed of its own.
-        hasher.spend(values=len(sampler))
+    if kind is SequentialSampler:
+        return _Order(_listed(range(len(sampler)), hasher))
+    if kind is DistributedSampler:  # It shuffles the whole data set, by a seed of its own.
+        hasher.spend(values=len(sampler) + len(sampler.dataset) // 8)
         return _Order(list(sampler))
     if kind is SubsetRandomSampler:
         return _Order(_listed(sampler.indices, hasher), is_shuffled=True)
@@ -106,7 +111,7 @@ def _order_of(sampler: Any, hasher: Hasher) -> _Order:
 def _listed(positions: Any, hasher: Hasher) -> list[Any]:
     if type(positions) not in (*_SEQUENCES, *ARRAYS):
         raise TypeError(type(positions))
-    hasher.spend(values=len(positions))
+    hasher.spend(values=1 + math.prod(getattr(positions, "shape", [len(positions)])))
     return list(positions.tolist() if type(positions) in ARRAYS else positions)
 
 
@@ -116,21 +121,30 @@ def _rows_of(data: Any, positions: list[Any], hasher: Hasher) -> list[bytes]:
     if kind in ARRAYS:
         return hasher.of_rows(data, positions)
     if kind in (*_SEQUENCES, dict) or _is_series(data):
+        hasher.spend(values=3 * len(positions) if _is_series(data) else 0)  # It is slow to index.
+        data = _indexable(data, hasher)
         return [hasher.of_value(data[it]) for it in positions]
+    hasher.spend(values=len(positions))
     if kind is Subset:
-        return _rows_of(data.dataset, _picked(data.indices, positions), hasher)
+        return _rows_of(data.dataset, _picked(_indexable(data.indices, hasher), positions), hasher)
     if kind is ConcatDataset:
         return _rows_of_concat(data, positions, hasher)
     if kind not in (TensorDataset, StackDataset):
         raise TypeError(kind)
     parts = data.tensors if kind is TensorDataset else data.datasets
     named = parts if isinstance(parts, dict) else dict(enumerate(parts))
-    columns, names = [_rows_of(it, positions, hasher) for it in named.values()], ascii([*named])
+    columns = [_rows_of(it, positions, hasher) for it in named.values()]
+    names = hasher.of_value([*named]).hex()
     return [joined(names, row) for row in zip(*columns, strict=True)]
 
 
+def _indexable(data: Any, hasher: Hasher) -> Any:
+    """A deque walks to each item."""
+    return _listed(data, hasher) if type(data) is deque else data
+
+
 def _picked(indices: Any, positions: list[Any]) -> list[Any]:
-    if type(indices) in ARRAYS:
+    if type(indices) in ARRAYS and indices.ndim == 1:
         return list(indices[list(map(operator.index, positions))].tolist())
     if type(indices) not in _SEQUENCES:
         raise TypeError(type(indices))

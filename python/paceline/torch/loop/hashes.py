@@ -5,6 +5,7 @@ import hashlib
 import math
 from collections import UserDict, deque
 from collections.abc import Iterable
+from itertools import chain, islice
 from pathlib import PurePath
 from types import NoneType, SimpleNamespace
 from typing import Any
@@ -16,8 +17,9 @@ from torch import Tensor
 ARRAYS = Tensor, torch.nn.Parameter, np.ndarray, np.memmap  # Another subclass may hold more.
 _NUMBERS = {int, float, bool, complex, NoneType}
 _DEEPEST = 16
-_MOST_VALUES = 2**20
-_BYTES_AT_A_TIME = 2**22
+_MOST_BYTES, _MOST_VALUES = 2**28, 2**20  # A plain value takes up to about a microsecond.
+_VALUES_OF_AN_ARRAY, _VALUES_OF_A_CONTAINER = 16, 3  # Apart from what they hold.
+_BYTES_AT_A_TIME, _NUMBERS_AT_A_TIME = 2**22, 2**10
 
 
 def joined(label: str, hashes: Iterable[bytes]) -> bytes:
@@ -25,10 +27,13 @@ def joined(label: str, hashes: Iterable[bytes]) -> bytes:
 
 
 class Hasher:
-    """It raises at anything that it cannot read whole, and before it would read too much."""
+    """It raises at anything that it cannot read whole, and once it would have read too much.
 
-    def __init__(self, most_bytes: int) -> None:
-        self._bytes, self._values = most_bytes, _MOST_VALUES
+    It counts work and not time, so that each launch gives up on the same data.
+    """
+
+    def __init__(self) -> None:
+        self._bytes, self._values = _MOST_BYTES, _MOST_VALUES
 
     def spend(self, size: int = 0, values: int = 0) -> None:
         self._bytes -= size
@@ -38,21 +43,24 @@ class Hasher:
 
     def of_value(self, value: Any, depth: int = 0) -> bytes:
         kind = type(value)
+        self.spend(values=1)
         if kind in _NUMBERS or kind is range or isinstance(value, PurePath):
-            return _hash("literal", ascii(value).encode())
+            return _hash("literal", self._printed(value).encode())
         if kind is str or kind is bytes:
             self.spend(len(value))
             data = value if kind is bytes else value.encode(errors="surrogatepass")
             return _hash(kind.__name__, data)
         if (kind in ARRAYS or isinstance(value, np.generic)) and not _holds_objects(value):
-            self.spend(value.nbytes)
-            return _hash(_label_of(value, value.shape), _bytes_of(value))
+            self.spend(value.nbytes, _VALUES_OF_AN_ARRAY)
+            return _hash(self._label_of(value, value.shape), _bytes_of(value))
         if depth == _DEEPEST:
             raise RecursionError
-        members = _members_of(value)
-        self.spend(values=len(members))
+        members = list(islice(_members_of(value), self._values + 1))
+        self.spend(values=len(members) + _VALUES_OF_A_CONTAINER)
         if kind in (list, tuple) and _NUMBERS.issuperset(map(type, members)):
-            return _hash("literal", ascii(value).encode())
+            count = _NUMBERS_AT_A_TIME
+            parts = (members[at : at + count] for at in range(0, len(members), count))
+            return _hash(f"numbers in {kind.__name__}", "".join(map(self._printed, parts)).encode())
         return joined(kind.__qualname__, [self.of_value(it, depth + 1) for it in members])
 
     def of_rows(self, array: Any, positions: list[int]) -> list[bytes]:
@@ -61,14 +69,27 @@ class Hasher:
             return [self.of_value(array[it]) for it in positions]
         array = array.detach() if isinstance(array, Tensor) else array
         size = math.prod(array.shape[1:]) * array.itemsize
-        self.spend(size * len(positions))
-        label, count = _label_of(array, array.shape[1:]), _BYTES_AT_A_TIME // max(size, 1) + 1
+        label, count = self._label_of(array, array.shape[1:]), _BYTES_AT_A_TIME // max(size, 1) + 1
+        self.spend(size * len(positions), len(positions) + 2 * _VALUES_OF_AN_ARRAY)
         hashes = []
         for first in range(0, len(positions), count):
             chosen = np.array([_index_of(it) for it in positions[first : first + count]])
             data = _bytes_of(array[chosen])
             hashes += [_hash(label, data[at * size : (at + 1) * size]) for at in range(len(chosen))]
         return hashes
+
+    def _printed(self, value: Any) -> str:
+        """A long integer is slow to print."""
+        text = ascii(value)
+        self.spend(values=len(text) // 16)
+        return text
+
+    def _label_of(self, array: Any, shape: tuple[int, ...]) -> str:
+        dtype = kind = array.dtype
+        if not isinstance(array, Tensor):
+            kind = _hash("fields", str(dtype).encode()).hex()[:32] if dtype.names else dtype.str
+            self.spend(values=4 * len(dtype.names or ()))
+        return f"{kind} {tuple(shape)}"
 
 
 def _hash(label: str, data: bytes | memoryview) -> bytes:
@@ -90,16 +111,16 @@ def _members_of(value: Any) -> Any:
     if type(value) in (list, tuple, deque):
         return value
     if type(value) is dict:
-        return [it for pair in value.items() for it in pair]
-    if type(value) is np.ndarray:
-        return [value.shape, *value.ravel().tolist()]
+        return chain.from_iterable(value.items())
+    if type(value) is np.ndarray and not value.dtype.names:
+        return chain([value.shape], value.flat)
     attributes = getattr(value, "__dict__", None)
     kind: Any
     for kind in tuple, list, deque:
         if isinstance(value, kind):  # A subclass's own methods may load examples.
-            return [attributes, *kind.__iter__(value)]
+            return chain([attributes], kind.__iter__(value))
     if isinstance(value, dict):
-        return [attributes, *dict.items(value)]
+        return chain([attributes], dict.items(value))
     if isinstance(value, UserDict | SimpleNamespace):
         return [attributes]
     if dataclasses.is_dataclass(value):
@@ -112,15 +133,10 @@ def _holds_objects(array: Any) -> bool:
     return not isinstance(array, Tensor) and array.dtype.hasobject
 
 
-def _label_of(array: Any, shape: tuple[int, ...]) -> str:
-    dtype = array.dtype
-    return f"{dtype if isinstance(array, Tensor) or dtype.names else dtype.str} {tuple(shape)}"
-
-
 def _bytes_of(array: Any) -> memoryview:
     """Of a copy, since numpy() keeps a tensor from ever being resized."""
     if not isinstance(array, Tensor):
-        return memoryview(array.tobytes())
+        return memoryview(np.ascontiguousarray(array).tobytes())
     if array.is_quantized or array.is_nested:
         raise TypeError(array.dtype)
     copy = array.detach().to("cpu", copy=True, memory_format=torch.contiguous_format)

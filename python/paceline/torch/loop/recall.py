@@ -1,9 +1,11 @@
 """A restart passes over its own batches that an edit has followed, if it knows them again."""
 
+from functools import partial
 from typing import Any
 
 from paceline._batch_loop import BatchLoop
 from paceline.torch.loop import digests
+from paceline.torch.loop.hashes import Hasher
 from paceline.torch.loop.sizes import begins_afresh, length_of
 
 _MOST_BATCHES = 2**20  # Of a stream's loop. Later ones are trained again.
@@ -16,6 +18,7 @@ class Recall:
         self._loop, self._is_stream = loop, not begins_afresh(batches)
         self._source = digests.Digests() if self._is_stream else digests.of_source(batches)
         self._length = length_of(batches) if self._source.in_any_order else None
+        self._digest_of = partial(digests.of_batch, hasher=Hasher())
         self._passed: list[str] = []
         self._drawn: dict[int, str | None] = {}  # By their numbers in the stream.
         if self._is_stream:
@@ -28,7 +31,7 @@ class Recall:
                 self._passed.append(whole)
             return bool(self._passed)
         for digest in earlier.get("batches", ()):
-            if digest is None or not self._loop.pass_over(digests.of_batch, digest):
+            if digest is None or not self._loop.pass_over(self._digest_of, digest):
                 return False
             self._passed.append(digest)
         return bool(earlier.get("was_left"))
@@ -50,4 +53,4 @@ class Recall:
 
     def _note(self, number: int, batch: Any) -> None:
         if len(self._drawn) < _MOST_BATCHES:
-            self._drawn[number] = digests.of_batch(batch)
+            self._drawn[number] = self._digest_of(batch)
