@@ -186,6 +186,31 @@ def test_a_loop_that_was_left_is_known_only_in_the_same_order(job):
     assert paceline.observe(job).read({"0": None})["0"].tolist() == [2, 2, 1, 1]
 
 
+@pytest.mark.parametrize(
+    ("options", "second", "wanted"),
+    [
+        ({"shuffle": True}, [0, 1], 1.5),
+        ({"shuffle": True}, [2, 3], 3.5),  # Other rows do not stand for the try.
+        ({"collate_fn": torch.tensor}, [0, 1], 3.5),  # It is trained again, and not refused.
+    ],
+)
+def test_a_restart_passes_the_edit_after_a_retry(job, options, second, wanted):
+    for tries in [([0, 1], 1), (second, 2)], [([0, 1], 2)]:
+        model = torch.nn.ParameterList([torch.zeros(4)])
+        with suppress(CrashError), paceline.connect(job, "w") as worker:
+            optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
+            for _ in optimizer.epochs("run", 1):
+                for rows, count in tries:
+                    loader = torch.utils.data.DataLoader(rows, **options)
+                    for item in islice(optimizer.steps(loader), count):
+                        (-model[0][item].sum()).backward()
+                        optimizer.step()
+                with optimizer.editing("decay"):
+                    model[0].data.mul_(0.5)
+                raise CrashError
+    assert paceline.observe(job).read({"0": None})["0"].sum() == wanted
+
+
 def test_restarted_ranks_pass_over_their_streams(job):
     def script(model, optimizer, rank, parts):
         for _ in optimizer.epochs("run", 1):

@@ -62,7 +62,7 @@ class Loop(Iterator[Any]):
                 self._rig.scaler.reset()
                 if self._recall is not None:
                     is_whole = self._has_run_out and not self._rig.worker.stopped
-                    self._rig.course.describe_batches(self._recall.had(is_whole))
+                    self._rig.course.describe_batches(self._recall.had(is_whole), self._recall.rows)
             finally:
                 self.schedule.close()
                 self._rig.course.note_loop_closed()

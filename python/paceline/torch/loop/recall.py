@@ -17,7 +17,8 @@ class Recall:
     def __init__(self, batches: Any, loop: BatchLoop) -> None:
         self._loop, self._is_stream = loop, not begins_afresh(batches)
         self._source = digests.Digests() if self._is_stream else digests.of_source(batches)
-        self._length = length_of(batches) if self._source.in_any_order else None
+        self.rows = self._source.in_any_order
+        self._length = length_of(batches) if self.rows else None
         self._digest_of = partial(digests.of_batch, hasher=Hasher())
         self._passed: list[str] = []
         self._drawn: dict[int, str | None] = {}  # By their numbers in the stream.
@@ -49,7 +50,7 @@ class Recall:
     def _of_source(self, has_run_out: bool) -> str | None:
         """A loop that is left early would have had other rows in another order."""
         has_had_all = has_run_out or self._loop.batches_used() == self._length
-        return self._source.in_any_order if has_had_all else self._source.in_order
+        return self.rows if has_had_all else self._source.in_order
 
     def _note(self, number: int, batch: Any) -> None:
         if len(self._drawn) < _MOST_BATCHES:

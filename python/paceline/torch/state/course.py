@@ -188,9 +188,9 @@ class Course:
         with self._records.within(timeout):
             return None if self._epochs is None else self._epochs.earlier_batches()
 
-    def describe_batches(self, batches: dict[str, Any]) -> None:
+    def describe_batches(self, batches: dict[str, Any], rows: str | None) -> None:
         if self._epochs is not None:
-            self._epochs.own_loops.describe(batches)
+            self._epochs.own_loops.describe(batches, rows)
 
     def note_own_batches(self, batches: int, workers: int, timeout: float | None) -> None:
         """A loop over them has run out, after so many."""

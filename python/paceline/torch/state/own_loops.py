@@ -16,19 +16,27 @@ class OwnLoops:
         self._epoch = self._loop = 0
         self._trained: set[int] = set()  # The numbers of this epoch's that have had a gradient.
         self._unrecorded: dict[str, Any] = {}  # Their batches, since the last edit that it made.
+        self._rows: dict[str, str | None] = {}  # A digest of all rows of each one's source.
 
     def come_to(self, epoch: int, loop: int) -> None:
         if epoch != self._epoch:
-            self._trained, self._unrecorded = set(), {}
+            self._trained, self._unrecorded, self._rows = set(), {}, {}
         self._epoch, self._loop = epoch, loop
 
     def note_gradient(self) -> None:
         self._trained.add(self._loop)
 
-    def describe(self, batches: dict[str, Any]) -> None:
-        """Those of the latest loop, for a restart to know them by."""
-        if self._loop in self._trained:
-            self._unrecorded[self._batches_record()] = batches
+    def describe(self, batches: dict[str, Any], rows: str | None) -> None:
+        """Those of the latest loop, for a restart to know them by.
+
+        One that has had all `rows` stands for earlier tries, whichever of those they have had.
+        """
+        if self._loop not in self._trained:
+            return
+        record = self._batches_record()
+        self._unrecorded[record], self._rows[record] = batches, rows
+        if rows is not None and batches.get("whole") == rows:
+            self._unrecorded |= {it: batches for it in self._unrecorded if self._rows[it] == rows}
 
     def note_edit(self) -> None:
         """This worker has come to one that the job has yet to make."""
