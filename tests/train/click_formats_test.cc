@@ -215,6 +215,7 @@ TEST_F(ClickFormatsTest, AFirstLineOfWordsThatTheModelHasNeverMetIsRefused) {
   const std::string numbers = "1,5,7\n0,6,8\n";
   EXPECT_THROW(Scored(words, "city,kind\nparis,app\nlyon,web\nc9,k9\n"), InvalidArgument);
   EXPECT_THROW(Scored(words, "city,kind\nparis,app\ncity,kind\nrome,web\n"), InvalidArgument);
+  EXPECT_THROW(Scored(words, ",\ncity,kind\nparis,app\n"), InvalidArgument);
   EXPECT_THROW(Scored(numbers, "f1,f2\n5,8\n"), InvalidArgument);
   for (const char* text :
        {"lyon,web\nparis,app\n", "lyon,tv\noslo,radio\n", "c9,k9\nparis,app\n",

@@ -46,6 +46,7 @@ bool IsWord(std::string_view cell) {
 
 void UnknownHeader::Add(const Cells& cells, std::span<const Feature> features) {
   if (!knows_) return;
+  if (rows_ == 0 && std::ranges::all_of(cells, &std::string_view::empty)) return;
   ++rows_;
   if (rows_ > kRowsCompared || (rows_ > 1 && first_.empty())) return;
   if (rows_ > 1 && std::ranges::none_of(cells, IsNumber)) is_above_numbers_ = false;

@@ -18,7 +18,7 @@ class UnknownHeader {
  public:
   explicit UnknownHeader(KnowsFeature knows) : knows_(std::move(knows)) {}
 
-  // Takes each row, in order.
+  // Takes each row, in order. Blank ones may stand above a header.
   void Add(const Cells& cells, std::span<const Feature> features);
   void Finish() const;
 
