@@ -4,9 +4,9 @@
 
 **Cause.** A file's first lines chose the decimal mark, even against the model's, and any cell could show that a column holds lists.
 
-**Fix.** Each row is also read by the model and its own cells alone. If a feature then differs, the file is refused, and the error names both cells. So a score is the one that the file had before, and depends on no other row.
+**Fix.** If a file's cells outvote the model, each row is also read by the model and its own cells alone. If a feature then differs, the file is refused, and the error names both cells. At first every file was checked so, which [refused sound ones](predict_refuses_the_file_that_it_trained_on.md).
 
-**Cost.** A sound file is refused if a row needs another to be understood: `1,250` as its only fraction in a file with the other decimal mark, or `3,5` in a column that the model knows with no lists.
+**Cost.** A sound file is refused if a row needs another to be understood: `1,250` as its only fraction in a file with the other decimal mark, or `1,250` beside `1,2,3` in a column that the model knows with no lists.
 
 **Rejected.** To keep to the model's mark, which would misread such a file in silence.
 

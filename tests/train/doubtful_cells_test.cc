@@ -135,9 +135,23 @@ TEST_F(DoubtfulCellsTest, ARowIsNotScoredByAnothersDecimalMark) {
     EXPECT_THAT([&] { scored(rows); }, testing::ThrowsMessage<InvalidArgument>(HasSubstr(words)));
   };
   refuses(dear + "0\t1\t3,5\n", R"(expects a point, but column "tags" holds "3,5")");
-  refuses("0\t2.5\t3\n0\t1,5\t3\n", R"(expects a point, but column "price" holds "1,5")");
+  refuses(dear + "0\t1,5\t3\n", R"(expects a point, but column "price" holds "1,5")");
   EXPECT_EQ(scored("0\t2,5\t3\n0\t1,250\t3,5\n"), scored("0\t2.5\t3\n0\t1.25\t3.5\n"));
   EXPECT_EQ(scored(dear + "0\t2.5\t3,5\n"), scored("1\t1250\t3\n0\t2.5\t3|5\n"));
+}
+
+TEST_F(DoubtfulCellsTest, AFileWithTheModelsMarkIsScoredAsItWasTrained) {
+  for (const std::string& text :
+       {std::string("click\tprice\ttags\n1\t2.5\t3.0\n0\t2\t3,5\n"),
+        "click;price;version\n" + Repeated("1;2,5;\n0;2,5;\n", 100) + "0;1.250;3.14\n"}) {
+    EXPECT_EQ(Scored(text, text).back(), Parse(text).back().second) << text;
+  }
+}
+
+TEST_F(DoubtfulCellsTest, TheModelsMarkMayComeWithAnotherSeparator) {
+  const std::string points = Tags("2.5", "1.250");
+  EXPECT_EQ(Scored(points, "click;tags\n1;2.5\n0;1.250\n"), Scored(points, points));
+  EXPECT_THROW(Scored(points, "click|tags\n1|2,5\n0|1,250\n"), InvalidArgument);
 }
 
 TEST_F(DoubtfulCellsTest, ARowIsNotScoredByAnothersList) {

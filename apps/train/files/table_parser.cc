@@ -192,6 +192,7 @@ class TableParser final : public RowParser {
     SettleNames(rows, options.scoring);
     if (options.can_read_again) ReportListsShown();
     ChooseDecimalMark(lines, options.scoring);
+    outvotes_model_ = OutvotesModel(options.trained);
     if (options.scoring) return;
     if (earlier_mark_ == ',' && decimal_mark_ == '.') DoubtStrayPoints(lines);
   }
@@ -295,6 +296,12 @@ class TableParser final : public RowParser {
     return layout.separator == ';' ? ',' : '.';
   }
 
+  // Whether the first lines chose a mark that is neither the usual nor one that the model noted.
+  bool OutvotesModel(const TableLayout& trained) const {
+    const char learnt = earlier_mark_ != 0 ? earlier_mark_ : trained.decimal_mark;
+    return learnt != 0 && decimal_mark_ != learnt && decimal_mark_ != marks_.usual();
+  }
+
   bool HasStrayPoints(const WatchedColumn& column, bool scoring) const {
     return !column.was_of_numbers && earlier_mark_ == ',' &&
            (scoring ? column.stray_points : column.settled_stray_points);
@@ -332,7 +339,7 @@ class TableParser final : public RowParser {
   }
 
   // By the model and the present row alone.
-  MarkEvidence MarksOfRow() const {
+  char MarkOfRow() const {
     MarkEvidence marks(marks_.usual());
     for (size_t i = 0; i < columns_.size(); ++i) {
       const WatchedColumn& column = columns_[i];
@@ -340,20 +347,20 @@ class TableParser final : public RowParser {
       if (!HasStrayPoints(column, /*scoring=*/true)) marks.Add(column, cells_[i], '.');
       if (!column.comma_pairs) marks.Add(column, cells_[i], ',');
     }
-    return marks;
+    return marks.mark();
   }
 
-  // No score may depend on another row. Where the file and the row differ, either may be right.
+  // Other rows may not outvote the model. Where they would, either reading may be right.
   void RequireOwnReading() const {
-    const MarkEvidence own = MarksOfRow();
+    const char own = outvotes_model_ ? MarkOfRow() : decimal_mark_;
     for (size_t i = 0; i < columns_.size(); ++i) {
       const WatchedColumn& column = columns_[i];
       const std::string_view cell = cells_[i];
-      if (own.mark() == decimal_mark_ && column.comma_lists == column.was_of_lists) continue;
+      if (own == decimal_mark_ && column.comma_lists == column.was_of_lists) continue;
       if (!column.IsFeature() || !MayBeNumber(column, cell, column.was_of_lists)) continue;
       const bool is_list = !MayBeNumber(column, cell);
       const auto number = is_list ? std::nullopt : ParseSavedNumber(cell, decimal_mark_);
-      if (number == ParseSavedNumber(cell, own.mark())) continue;
+      if (number == ParseSavedNumber(cell, own)) continue;
       if (is_list) {
         throw InvalidArgument(fmt::format(
             "column {0} holds {1}, which may be a number or a list, since it also holds {2} and "
@@ -364,8 +371,7 @@ class TableParser final : public RowParser {
           "column {0} holds {1}, which depends on the decimal mark. With this separator the model "
           "expects a {2}, but {3}: write every fraction with a {2}, and give a column of lists to "
           "--multi",
-          Excerpt(column.name), Excerpt(cell), own.usual() == '.' ? "point" : "comma",
-          (own.mark() == own.usual() ? marks_ : own).dissent()));
+          Excerpt(column.name), Excerpt(cell), own == '.' ? "point" : "comma", marks_.dissent()));
     }
   }
 
@@ -500,6 +506,7 @@ class TableParser final : public RowParser {
   MarkEvidence marks_;  // Of the first lines.
   char decimal_mark_ = '.';
   bool needs_mark_ = false;
+  bool outvotes_model_ = false;
   std::vector<WatchedColumn> columns_;
   std::set<std::string> labels_seen_;
   Cells cells_, values_;
