@@ -4,10 +4,9 @@
 
 **Cause.** The ledger takes a request for any stop that its sender has not seen. It refuses a late one only if the request says that it may extend a stop, and this one did not.
 
-**Fix.** Every request says so. The ledger's rule is unchanged. A step names no stop that the job has yet to count, or one that overtook its worker's own stop would have that refused.
+**Fix.** The request of a worker that has never asked for a step says so. The ledger's rule is unchanged. A step names no stop that the job has yet to count, or one that overtook its worker's own stop would have that refused.
 
-**Cost.** A rank that decides with the others is also refused if its request arrives only after their next phase has saved a step. Four ranks in async mode, with empty steps and no barrier between
-phases, had 7 of 1,200 calls refused on an overloaded machine, and 2 of 2,000 before.
+**At first** every request said so, which [refused ranks that stop together](guarded_stop_is_refused_after_a_short_cut.md).
 
 **Tried, and undone.** To learn the job's state first. The round trip spread out the calls of ranks that decide together. In the same test 3% were refused, and ranks with no loop were stopped twice in 6% of rounds.
 

@@ -13,8 +13,9 @@ namespace paceline {
 // Ranks that decide together each ask for a stop, and a slow one's must not end the loops that the
 // others have begun since. So it only extends the stop that has ended its own loop, to any workers
 // that have connected meanwhile. Once those loops have saved a step, it might as well be meant for
-// them, and the ledger refuses it. Likewise any request extends a stop that its worker has yet to
-// hear of, so each says that it may. Every other request is a new stop.
+// them, and the ledger refuses it. A request also counts as a stop that its worker has yet to
+// hear of. A monitor's is then refused likewise, and a rank's is not, since it may only be late.
+// Every other request is a new stop.
 class Stops {
  public:
   Stops(const JobView& job, const CommandQueue& commands) : job_(job), commands_(commands) {}
@@ -22,7 +23,7 @@ class Stops {
   void OnFirstJoin(MemberId member) { first_member_ = member; }
   // The worker has asked for a step, whether or not it gets one.
   void OnLoop() {
-    has_looped_ = true;
+    has_looped_ = is_rank_ = true;
     Heed();
   }
   // From now on, the stops so far show in the worker's activity.
@@ -45,7 +46,7 @@ class Stops {
     const uint64_t stops = std::max(job_.ledger.stops(), cleared_);
     pb::Command command;
     command.mutable_stop()->set_seen(stops - (is_same ? 1 : 0));
-    command.mutable_stop()->set_extends(true);
+    command.mutable_stop()->set_extends(is_same || !is_rank_);
     return command;
   }
   // A request has been granted, so the next is not for the same stop.
@@ -62,6 +63,7 @@ class Stops {
   MemberId first_member_ = 0;
   uint64_t heeded_ = 0;
   uint64_t cleared_ = 0;
+  bool is_rank_ = false;  // It has asked for a step, which a monitor never does.
   // Since it connected, or last cleared a stop.
   bool has_looped_ = false;
   bool has_asked_ = false;
