@@ -1,9 +1,9 @@
-# A new rate kept a peak that was a whole number
+# A new rate keeps a peak that is a whole number
 
-Found by an independent test of the fixes. A run with `CyclicLR(lr / 10, lr)` and `lr=1` was relaunched with 0.2, and its peak stayed at 1.
+**Open.** Found by an independent test of the fixes. A run with `CyclicLR(lr / 10, lr)` and `lr=1` is relaunched with 0.2, and its peak stays at 1.
 
-**Cause:** only floats were taken for settings that follow the rate.
+**Cause:** only floats are taken for settings that follow the rate.
 
-**Fix:** one of the two values may be a whole number.
+**Tried, and undone:** to take whole numbers too. That widened [a guess](new_rate_resets_a_schedulers_whole_numbered_factor.md), and reset a scheduler's own factor that began at 1.
 
 **Test:** `new_rate_keeps_a_whole_numbered_peak.py`.

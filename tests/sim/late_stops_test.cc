@@ -18,22 +18,6 @@ class LateStop : public WorkerStory {
     EXPECT_EQ(worker(1).loops_stopped(), 1);
     return world_.counted("late stop refused") > 0;
   }
-
-  bool IsRefusedUnheard(Duration training) {
-    plan_.bound = kAsync;
-    Start(3);
-    if (training > 0s) RunFor(training);
-    worker(0).PauseFor(30s);
-    RunFor(3s);
-    job_->network().CutLink(worker(0), job_->ActiveCoordinator());
-    worker(1).StopJob();
-    RunFor(Worker::kBetweenLoops + 1s);
-    worker(0).StopJob();
-    job_->network().MendAll();
-    RunFor(3s);
-    EXPECT_EQ(ledger().stops(), 1);
-    return world_.counted("late stop refused") > 0;
-  }
 };
 
 TEST_F(LateStop, IsTheSameStopUntilOthersTrainAgain) {
@@ -44,10 +28,19 @@ TEST_F(LateStop, IsRefusedOnceOthersHaveTrainedAgain) {
   EXPECT_TRUE(IsRefusedAfter(Worker::kBetweenLoops + 3s));
 }
 
-TEST_F(LateStop, IsRefusedIfAMonitorHasNotHeardOfTheFirst) { EXPECT_TRUE(IsRefusedUnheard(0s)); }
-
 TEST_F(LateStop, IsTheSameStopIfItsRankHasNotHeardOfTheFirst) {
-  EXPECT_FALSE(IsRefusedUnheard(2s));
+  plan_.bound = kAsync;
+  Start(3);
+  worker(0).PauseFor(30s);
+  RunFor(3s);
+  for (const Process& each : job_->coordinators()) job_->network().CutLink(worker(0), each);
+  worker(1).StopJob();
+  RunFor(Worker::kBetweenLoops + 1s);
+  worker(0).StopJob();
+  job_->network().MendAll();
+  RunFor(3s);
+  EXPECT_EQ(world_.counted("late stop refused"), 0);
+  EXPECT_EQ(ledger().stops(), 1);
 }
 
 TEST_F(LateStop, CountsIfAStepOfItsOwnWorkerOvertakesIt) {

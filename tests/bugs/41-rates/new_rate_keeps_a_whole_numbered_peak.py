@@ -5,6 +5,7 @@ Promise: docs/pytorch.md: "In `epochs()`, the saved rates go on in proportion to
 Cause: Renaming._has_followed() takes only floats for rates.
 Kind: wrong answer, in silence
 """
+# Open: wrong answer.
 
 import torch
 

@@ -59,11 +59,7 @@ class Renaming:
         """Whether the script has changed a setting with its rate, as in eta_min=lr / 100."""
         if isinstance(saved, list) and isinstance(own, list):
             return any(map(self._has_followed, saved, own))
-        # A rate may be written as 1, but two whole numbers are counts.
-        are_numbers = isinstance(saved, int | float) and isinstance(own, int | float)
-        are_rates = (
-            are_numbers and (isinstance(saved, float) or isinstance(own, float)) and saved > 0
-        )
+        are_rates = isinstance(saved, float) and isinstance(own, float) and saved > 0
         return are_rates and any(math.isclose(self._rate(at, saved), own) for at in self._bases)
 
     def _rate(self, at: int, saved: Any) -> Any:

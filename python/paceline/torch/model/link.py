@@ -65,8 +65,14 @@ class _Around:
 
     def remove(self) -> None:
         self._wrapper = None  # module.compile() may have kept this.
-        if vars(self._module).get(self._method) is self:  # The script may have assigned another.
+        outer = vars(self._module).get(self._method)
+        if outer is self:
             self.take_from(vars(self._module))
+        # Another link may have wrapped it, or the script may have assigned a method of its own.
+        while isinstance(outer, _Around):
+            if outer._own is self:
+                outer._own = self._own
+            outer = outer._own
 
     def take_from(self, attributes: dict[str, Any]) -> None:
         attributes.pop(self._method, None)

@@ -415,7 +415,7 @@ class Course:
         self._rollbacks.follow()
         self._progress.require_only_scored()
         if not self._worker.stopped:
-            self._progress.require_new_data()
+            self._progress.require_new_data(epochs.is_behind)
         epochs.propose_for_end()
 
     def _end_epoch(self, epochs: Epochs) -> None:

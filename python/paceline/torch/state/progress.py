@@ -1,5 +1,6 @@
 """How far a script has come through its loops."""
 
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -205,9 +206,10 @@ class Progress:
                 "gone on before their steps. Give it no batches there, as in optimizer.steps([])"
             )
 
-    def require_new_data(self) -> None:
+    def require_new_data(self, is_behind: Callable[[], bool]) -> None:
         """At an epoch's end. Beside a loop that is new, a finished pass may well be skipped."""
-        if self.epoch and self._old_passes and len(self._old_passes) == self._meeting.place.loops:
+        are_all_old = self._old_passes and len(self._old_passes) == self._meeting.place.loops
+        if self.epoch and are_all_old and not is_behind():
             (name, other), (own, number) = self._old_passes[0], self.epoch
             raise InvalidArgument(
                 f"epoch {number} of '{own}' has trained nothing, since other epochs() have "
