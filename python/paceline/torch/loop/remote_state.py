@@ -17,7 +17,7 @@ from paceline.torch.state.resume import Resume
 # They are kept in a group, so that they survive loading into an optimizer that is not wrapped yet.
 _CLOCK, _PASSES = "paceline_clock", "paceline_passes_v1"
 
-# For each model: the worker, and the tables, that an earlier optimizer has looped with.
+# For each model: the worker, and the tables, that earlier optimizers have looped with.
 _looped: weakref.WeakKeyDictionary[nn.Module, tuple[str, set[str]]] = weakref.WeakKeyDictionary()
 
 
@@ -64,9 +64,7 @@ class RemoteState:
 
     def require_new(self, inner: Sequence[torch.optim.Optimizer]) -> None:
         """These are about to be wrapped."""
-        worker, tables = _looped.get(self._model, ("", set()))
-        is_again = worker == self._worker.name and tables & self._groups.trained()
-        if is_again and self._groups.has_state():
+        if self._looped_tables() & self._groups.trained() and self._groups.has_state():
             raise InvalidArgument(
                 "the servers keep the first optimizer's state, which a new one would not have. "
                 "Keep the first, and change its param_groups or call add_param_group"
@@ -88,13 +86,17 @@ class RemoteState:
             self._guard(each, resume)
 
     def note_loop(self) -> None:
-        _looped[self._model] = self._worker.name, self._groups.trained()
+        _looped[self._model] = self._worker.name, self._looped_tables() | self._groups.trained()
 
     def require_in_place(self) -> None:
         for each in self._guarded:
             if each.state is not self._empty:
                 self._refuse_use()
                 each.state = self._empty
+
+    def _looped_tables(self) -> set[str]:
+        worker, tables = _looped.get(self._model, ("", set()))
+        return tables if worker == self._worker.name else set()
 
     def _guard(self, optimizer: torch.optim.Optimizer, resume: Resume) -> None:
         """Marks each state_dict() with its clock and passes, by which a loaded one is judged."""

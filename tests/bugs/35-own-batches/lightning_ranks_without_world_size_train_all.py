@@ -1,0 +1,65 @@
+"""Two Lightning ranks with no $WORLD_SIZE, as under srun, say rank= and workers=2 to the optimizer
+and give steps() a plain DataLoader. Each trains every example, and the guard stays silent.
+
+The control sets $WORLD_SIZE, and is refused.
+Kind: wrong answer (each row is trained once for each rank)
+Needs: plain use
+Promise: CHANGELOG.md ("under Lightning with several ranks, a loader in steps() with a default
+  sampler" is refused)
+Cause: torch/loop/distributed.py:require_sharded wants $WORLD_SIZE as well as workers > 1.
+"""
+# Open: wrong answer.
+
+import os
+
+import pytorch_lightning as lightning
+import torch
+from torch import nn
+from torch.utils.data import DataLoader
+
+import paceline
+import paceline.torch as pt
+
+import forks
+import verdict
+
+
+class Model(lightning.LightningModule):
+    def __init__(self, worker, rank):
+        super().__init__()
+        self.fleet = {"rank": rank, "workers": 2}
+        self.rows, self.worker = nn.Embedding(8, 1, _weight=torch.zeros(8, 1)), worker
+
+    def configure_optimizers(self):
+        sgd = torch.optim.SGD(self.parameters(), lr=1)
+        self.wrapped = pt.Optimizer(sgd, self, self.worker, reduction="sum", **self.fleet)
+        return self.wrapped
+
+    def train_dataloader(self):
+        return self.wrapped.steps(DataLoader(range(8), batch_size=2, shuffle=True))
+
+    def training_step(self, batch, _):
+        return -self.rows(batch).sum()
+
+
+def script(job, folder, rank):
+    if verdict.CONTROL:
+        os.environ["WORLD_SIZE"] = "2"
+    quiet = {"enable_progress_bar": False, "enable_model_summary": False, "logger": False}
+    trainer = lightning.Trainer(max_epochs=1, devices=1, enable_checkpointing=False, **quiet)
+    try:
+        with paceline.connect(job) as worker:
+            trainer.fit(pt.convert(Model(worker, rank)))
+    except paceline.InvalidArgument as error:
+        print("refused:", error)
+
+
+def main(folder):
+    with paceline.local_cluster(1, replicas=1, min_workers=2, mode="lockstep") as job:
+        forks.finish(*[forks.start(script, job, folder, rank) for rank in range(2)])
+        times = paceline.observe(job).read({"rows.weight": range(8)})["rows.weight"][:, 0]
+    print(f"in one epoch, the rows were trained {times.tolist()} times")
+    return bool((times > 1).any())
+
+
+verdict.conclude(verdict.in_folder, main)
