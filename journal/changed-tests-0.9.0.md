@@ -21,6 +21,8 @@ unless a run is named.
 | The simulator's client oracle, and the audit's wanderer | They accept the refusal of a stop that extends another | The simulator now requires the refusal exactly when it is due, and `LateStop.*` notices a mutant on each side. The audit's `only_late_stops_are_refused` needs the worker to be stopped, and another to have cleared a stop and pushed a saved step. Its records only bound which stop that was |
 | `table_of_40_columns_is_taken_for_criteos --last` | The variant is gone, and a unit test now expects such a table to be taken for Criteo's | That part of the fix was undone, and the case is the open script `last_of_40_columns_is_not_taken_for_the_label` |
 | `daily_pass_after_pretraining_and_an_edit_is_refused --repeatable`, and two tests of a daily edit after finished epochs | The variant is gone. The tests' successors expect a refusal on the second day, and check the weights | That part of the fix was undone. The case, which 0.8.0 ran rightly, is the open script `daily_clamp_after_pretraining_is_refused` |
+| `test_a_restart_knows_the_same_rows_in_other_batches`, and the padded case of `test_loop_digests.py` | The first takes a `DataLoader` for a regrouped list, and the second is gone | Both pinned a digest that was not exact, and lost rows. Such lists are trained again, which is a known issue |
+| The two scripts of a rollback after an outage | They start the job again after 30 s at most, since a fix that waits would hang them | Both are open. A fix that only gave up later would pass them |
 
 ## The audit's rule for expiry was wrong
 
@@ -40,6 +42,7 @@ hands out again. The run that showed it passes when it is judged again.
 Seeds 585 and 692 failed each time. In both, a restart trained a pass's short last step before the whole ones that the dead worker held.
 The adapter gave each step a position of its own, as PyTorch does, since [that was fixed](bugs/kill_lets_the_short_batch_hold_the_schedule_back.md).
 The replay still gave two steps one rate. It now counts the short step as whole there, and still requires one exact rate for each step.
+A second reader found it as strict. It follows the adapter's formula, so with trimmed micro-batches both may still give two steps one rate.
 
 ## They pinned behaviour that a fix has changed
 
