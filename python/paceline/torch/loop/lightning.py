@@ -50,7 +50,7 @@ class Trainer:
                 f"the Trainer has accumulate_grad_batches={wanted}, so write "
                 f"steps(..., accumulate={wanted}), or change both"
             )
-        _clear_in_time(trainer.fit_loop.epoch_loop)
+        self._keep_groups(trainer.fit_loop.epoch_loop)
         self._plateaus.restore_metrics(trainer)
         self._restore_length(trainer)
         self._checkpoints.begin_loop(pass_in(plan.batches))
@@ -68,6 +68,23 @@ class Trainer:
         except ReferenceError:  # It is gone.
             return None
         return trainer if trainer.training else None
+
+    def _keep_groups(self, epoch: Any) -> None:
+        """They go by a batch's place in the data, which a short group's repeats must not shift.
+
+        With `dataloader_iter`, zero_grad() would also come a batch late, and drop a group's first.
+        """
+        closures = epoch.automatic_optimization
+        make = partial(type(closures)._make_zero_grad_fn, closures)
+        closures._make_zero_grad_fn = lambda _, optimizer: make(self._place(epoch) - 1, optimizer)
+        epoch._accumulated_batches_reached = lambda: (
+            self._place(epoch) % epoch.trainer.accumulate_grad_batches == 0
+        )
+
+    def _place(self, epoch: Any) -> int:
+        """Of the batch in hand, from 1. At an epoch's first, `_added` may still be the last's."""
+        ready: int = epoch.batch_progress.current.ready
+        return ready - self._added if ready > 1 else ready
 
     def _recount(self, has_pushed: bool) -> None:
         """Lightning leaves the loop by its own count, so batches that come again are added."""
@@ -131,17 +148,10 @@ class Trainer:
                 raise
         module = strategy.lightning_module
         if module.automatic_optimization:
-            _correct_global_step(module.trainer)
+            _correct_global_step(module.trainer, self._place(module.trainer.fit_loop.epoch_loop))
         module.trainer.fit_loop.epoch_loop.batch_progress.is_last_batch = True
         loops.latest.schedule.expect_call_for_rest()
         return None
-
-
-def _clear_in_time(epoch: Any) -> None:
-    """With `dataloader_iter`, zero_grad() would come a batch late, and drop a group's first."""
-    closures = epoch.automatic_optimization
-    make = type(closures)._make_zero_grad_fn
-    closures._make_zero_grad_fn = lambda _, optimizer: make(closures, epoch.batch_idx, optimizer)
 
 
 def _lengthen_epoch(trainer: Any, batches: int) -> None:
@@ -158,10 +168,9 @@ def _step_count(trainer: Any) -> Any:
     return epoch.manual_optimization.optim_step_progress
 
 
-def _correct_global_step(trainer: Any) -> None:
+def _correct_global_step(trainer: Any, place: int) -> None:
     """The empty batch in hand is no step, and a short group before it was one."""
     epoch = trainer.fit_loop.epoch_loop
-    batches = epoch.batch_progress.current.ready - 1
-    had_short_group = batches % trainer.accumulate_grad_batches > 0
+    had_short_group = (place - 1) % trainer.accumulate_grad_batches > 0
     counts_empty_batch = not epoch._should_accumulate()
     _step_count(trainer).increment_by(int(had_short_group) - int(counts_empty_batch))
