@@ -58,7 +58,9 @@ class Trainer:
         progress.state_dict = partial(self._saved_progress, progress)
         done = progress.current.completed  # It may have resumed, even amid a group.
         rest = trainer.num_training_batches - done
-        limit, missed = rest if 0 < rest < math.inf else None, done % wanted
+        limit = rest if 0 < rest < math.inf else None
+        is_amid_epoch = rest > 0 and not progress.is_last_batch  # Or a hook has a loop of its own.
+        missed = done % plan.accumulate if is_amid_epoch else 0
         return plan._replace(limit=limit, missed=missed, counts_by_loop=True, recount=self._recount)
 
     def _training(self) -> Any:
