@@ -6,6 +6,4 @@ Found while fixing [the resumed epoch's short group](lightning_resume_loses_the_
 
 **Fix:** over own batches, the first group ends where Lightning's does. It is scaled up, and counts as one step of a schedule. The group's batches from before the checkpoint are lost with their gradient, as in Lightning alone. A pass hands them out again, and is left as it was.
 
-**Not covered:** if that short first step is itself dropped, its repeats shift Lightning's count for the rest of that epoch.
-
 **Test:** `tests/bugs/44-epoch-state/lightning_resume_amid_a_group_shifts_the_groups.py`.

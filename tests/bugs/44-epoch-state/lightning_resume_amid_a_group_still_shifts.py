@@ -1,9 +1,9 @@
-"""3f58bfa5's bug remains under manual optimization, with steps(accumulate=4) and a step() on every
+"""Lightning has manual optimization, with steps(accumulate=4) and a step() on every
 4th batch. It resumes from a checkpoint after batch 5, saves again right after its next step(), dies
 and resumes. The job lacks that step's batches, and nothing says so.
 
-With --dropped, optimization is automatic, and the resume's first, short, step is dropped (the
-journal's "Not covered", which known-issues.md lacks). The control's first checkpoint is after batch 4.
+With --dropped, optimization is automatic, and the resume's first, short, step is dropped.
+The control's first checkpoint is after batch 4.
 Kind: lost data (left out in silence)
 Needs: two kills
 Promise: docs/pytorch-models.md#lightning ("A resume raises RolledBack if it would skip batches that
@@ -66,7 +66,7 @@ class Model(lightning.LightningModule):
         return self.wrapped.steps(Loader(range(BATCHES)), accumulate=4)
 
     def training_step(self, batch, index):
-        loss = self.rows(batch).sum()
+        loss, self.steps_before = self.rows(batch).sum(), self.global_step
         if IS_DROPPED:
             if index == 7 and self.launch == 1:
                 subprocess.run(["paceline", "evict", "w", "--job", self.worker.job], check=True)
@@ -77,7 +77,8 @@ class Model(lightning.LightningModule):
         return None
 
     def on_train_batch_end(self, _, __, index):
-        if index + 1 == [FIRST, 28, None][self.launch]:  # The second is right after a step.
+        has_stepped = self.global_step > self.steps_before
+        if [index + 1 == FIRST, index + 1 >= 28 and has_stepped, False][self.launch]:
             self.trainer.save_checkpoint(self.path)
             os._exit(0)
 
