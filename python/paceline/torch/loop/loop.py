@@ -20,6 +20,7 @@ class Loop(Iterator[Any]):
         self._has_run_out = False
         if self._recall and (earlier := rig.course.earlier_batches(source.timeout)) is not None:
             self._has_run_out = self._recall.pass_over(earlier)
+            rig.course.on_skipped_retry(self._recall.pass_over_retry)
         self.is_finished = self.is_closed = False
         self.has_lost_a_step = False  # It was left amid a group, right after a step().
         self.handed_out = 0  # Less those that Lightning's epoch was lengthened by.

@@ -21,6 +21,7 @@ class Recall:
         self._length = length_of(batches) if self.rows else None
         self._digest_of = partial(digests.of_batch, hasher=Hasher())
         self._passed: list[str] = []
+        self._stands_at_retry = False  # It has passed over all of a loop that was left.
         self._drawn: dict[int, str | None] = {}  # By their numbers in the stream.
         if self._is_stream:
             loop.before_hand_out = self._note
@@ -31,11 +32,18 @@ class Recall:
             if (whole := earlier.get("whole")) is not None and whole in self._source:
                 self._passed.append(whole)
             return bool(self._passed)
+        self._stands_at_retry = False
         for digest in earlier.get("batches", ()):
             if digest is None or not self._loop.pass_over(self._digest_of, digest):
                 return False
             self._passed.append(digest)
-        return bool(earlier.get("was_left"))
+        self._stands_at_retry = bool(earlier.get("was_left"))
+        return self._stands_at_retry
+
+    def pass_over_retry(self, earlier: dict[str, Any]) -> None:
+        """One that this launch lacks may have gone on in the stream, as may later loops."""
+        if self._stands_at_retry:
+            self.pass_over(earlier)
 
     def had(self, has_run_out: bool) -> dict[str, Any]:
         """As the loop closes."""

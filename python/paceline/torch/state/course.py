@@ -188,6 +188,10 @@ class Course:
         with self._records.within(timeout):
             return None if self._epochs is None else self._epochs.earlier_batches()
 
+    def on_skipped_retry(self, pass_over: Callable[[dict[str, Any]], None]) -> None:
+        if self._epochs is not None:
+            self._epochs.own_loops.on_skipped = pass_over
+
     def describe_batches(self, batches: dict[str, Any], rows: str | None) -> None:
         if self._epochs is not None:
             self._epochs.own_loops.describe(batches, rows)

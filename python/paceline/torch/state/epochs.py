@@ -254,6 +254,7 @@ class Epochs:
 
     def skip_loops(self, count: int) -> None:
         self._loops += count
+        self.own_loops.skip(count)
 
     def enter_edit(self, edit: str, is_in_weights: bool) -> None:
         """A worker that has come late has judged edited weights, so its own changes are void."""

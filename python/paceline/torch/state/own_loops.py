@@ -1,5 +1,6 @@
 """How many of its own batches each rank has had in an epoch's loops."""
 
+from collections.abc import Callable
 from typing import Any
 
 from paceline._conditions import Condition
@@ -17,11 +18,18 @@ class OwnLoops:
         self._trained: set[int] = set()  # The numbers of this epoch's that have had a gradient.
         self._unrecorded: dict[str, Any] = {}  # Their batches, since the last edit that it made.
         self._rows: dict[str, str | None] = {}  # A digest of all rows of each one's source.
+        # Of the latest loop. It gets the batches of each retry that this launch does without.
+        self.on_skipped: Callable[[dict[str, Any]], None] | None = None
 
     def come_to(self, epoch: int, loop: int) -> None:
         if epoch != self._epoch:
             self._trained, self._unrecorded, self._rows = set(), {}, {}
-        self._epoch, self._loop = epoch, loop
+        self._epoch, self._loop, self.on_skipped = epoch, loop, None
+
+    def skip(self, retries: int) -> None:
+        for loop in range(self._loop + 1, self._loop + 1 + retries):
+            if self.on_skipped is not None and (batches := self._recorded(loop)) is not None:
+                self.on_skipped(batches)
 
     def note_gradient(self) -> None:
         self._trained.add(self._loop)
@@ -33,7 +41,7 @@ class OwnLoops:
         """
         if self._loop not in self._trained:
             return
-        record = self._batches_record()
+        record = self._batches_record(self._loop)
         self._unrecorded[record], self._rows[record] = batches, rows
         if rows is not None and batches.get("whole") == rows:
             self._unrecorded |= {it: batches for it in self._unrecorded if self._rows[it] == rows}
@@ -49,11 +57,9 @@ class OwnLoops:
 
     def recall(self) -> dict[str, Any] | None:
         """The batches, if an earlier launch has trained in this loop and then come to an edit."""
-        found = self._records.get(self._before_edit)
-        if not (found and found["epoch"] == self._epoch and self._loop in found["loops"]):
-            return None
-        self.note_gradient()
-        return self._records.get(self._batches_record()) or {}
+        if (batches := self._recorded(self._loop)) is not None:
+            self.note_gradient()
+        return batches
 
     def note_end(self, batches: int, workers: int) -> None:
         """Of a loop that has trained, and has run out."""
@@ -70,5 +76,11 @@ class OwnLoops:
     def _record(self, rank: int) -> str:
         return f"loop {self._loop} of rank {rank} in epochs {self._epochs}"
 
-    def _batches_record(self) -> str:
-        return f"batches {self._loop} in {self._before_edit}"
+    def _recorded(self, loop: int) -> dict[str, Any] | None:
+        found = self._records.get(self._before_edit)
+        if not (found and found["epoch"] == self._epoch and loop in found["loops"]):
+            return None
+        return self._records.get(self._batches_record(loop)) or {}
+
+    def _batches_record(self, loop: int) -> str:
+        return f"batches {loop} in {self._before_edit}"
