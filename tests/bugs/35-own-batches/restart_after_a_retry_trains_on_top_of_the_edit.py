@@ -8,9 +8,10 @@ Needs: an ordinary fault
 Promise: docs/pytorch.md: "in `epochs()`, a loop that has trained yields nothing again once the job
   has made a named edit after it ... A restart knows the batches of a list"
 Cause: a try with no gradient is not in OwnLoops._trained, so the whole retry does not stand for it.
-  With --second, the restart's second loop is compared with the first one's retry. Since c39b107e,
-  skip_retries lets a restart that has trained pass the edit, so nothing says so.
+  With --second, the restart's second loop is compared with the first one's retry.
+  Progress.skip_retries lets a restart that has trained pass the edit, so nothing says so.
 """
+# Open: a retry takes a loop's number, and a restart's loops are compared by number
 # Variants: --second
 
 import sys
