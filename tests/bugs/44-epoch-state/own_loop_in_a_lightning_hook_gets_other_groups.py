@@ -2,7 +2,7 @@
 own, after an epoch of 7 batches. The job takes two steps, of 1 and 3 batches, and not one of 4.
 
 The short ones are scaled up, so the first batch weighs four times too much. There is no resume, and
-no error. Before 3f58bfa5 it was right, unless the loop was longer than the epoch.
+no error.
 The control's epoch has 8 batches.
 Kind: wrong answer
 Needs: plain use
