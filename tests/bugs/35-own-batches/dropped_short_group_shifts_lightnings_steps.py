@@ -52,7 +52,9 @@ class Model(lightning.LightningModule):
 
 def main(job, *_):
     quiet = ["logger", "enable_checkpointing", "enable_progress_bar", "enable_model_summary"]
-    trainer = lightning.Trainer(max_steps=4, accumulate_grad_batches=4, **dict.fromkeys(quiet, False))
+    trainer = lightning.Trainer(
+        max_steps=4, accumulate_grad_batches=4, **dict.fromkeys(quiet, False)
+    )
     try:
         with paceline.connect(job, name="w") as worker:
             trainer.fit(pt.convert(Model(worker, job)))

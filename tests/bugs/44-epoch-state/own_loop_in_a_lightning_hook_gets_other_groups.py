@@ -50,7 +50,9 @@ class Model(lightning.LightningModule):
 
 def main(job, *_):
     quiet = ["logger", "enable_checkpointing", "enable_progress_bar", "enable_model_summary"]
-    trainer = lightning.Trainer(max_epochs=1, accumulate_grad_batches=4, **dict.fromkeys(quiet, False))
+    trainer = lightning.Trainer(
+        max_epochs=1, accumulate_grad_batches=4, **dict.fromkeys(quiet, False)
+    )
     with paceline.connect(job) as worker:
         trainer.fit(pt.convert(Model(worker)))
     rows = paceline.observe(job).read({"rows.weight": range(8, 12)})["rows.weight"][:, 0]
