@@ -11,6 +11,8 @@ Cause: the retry counts as a second loop, and so has closed the gap after the fi
 """
 # Open: a retry counts as the next loop
 
+import contextlib
+
 import torch
 
 import paceline
@@ -39,10 +41,8 @@ def launch(job, errors):
 
 
 def main(job, scratch, control):
-    try:
+    with contextlib.suppress(KeyboardInterrupt):
         launch(job, [KeyboardInterrupt] if control else [MemoryError, KeyboardInterrupt])
-    except KeyboardInterrupt:
-        pass
     for _ in range(3):
         try:
             launch(job, [])

@@ -1,7 +1,7 @@
-"""Lightning with accumulate_grad_batches=4 over 7 batches, and max_steps=4 for two epochs. The worker
+"""Lightning has accumulate_grad_batches=4 over 7 batches, and max_steps=4 (two epochs). The worker
 is declared dead in the first epoch's short last group, whose 3 batches come again.
 
-Lightning counts two steps for those, so max_steps ends the fit a step early: the second epoch's last
+Lightning counts two steps for those, so max_steps ends the fit too early: the second epoch's last
 three batches are never trained, with no error. With --last, the same drop in the second epoch ends
 the fit in StepDropped. The control drops a whole group, which is made up for.
 Kind: lost data (left out in silence), needless error

@@ -11,6 +11,7 @@ Cause: the restart's only loop has the record of the try that was left, so it en
   Progress.skip_retries then skips the retry, whose batches nobody draws from the stream.
 """
 
+import contextlib
 from itertools import islice
 
 import torch
@@ -47,10 +48,8 @@ def launch(job, fails, crashes):
 
 
 def main(job, scratch, control):
-    try:
+    with contextlib.suppress(KeyboardInterrupt):
         launch(job, fails=not control, crashes=True)
-    except KeyboardInterrupt:
-        pass
     launch(job, fails=False, crashes=False)
     counts = paceline.observe(job).read({"0": None})["0"].tolist()
     print("times that each row was trained:", counts)

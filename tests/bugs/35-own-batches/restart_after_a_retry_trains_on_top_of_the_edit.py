@@ -1,4 +1,4 @@
-"""An epoch retries its loop over a plain list after an error in its first batch, makes a named edit,
+"""An epoch retries its loop over a list after an error in its first batch, makes a named edit,
 and crashes. The restart trains the list again on top of the edit, with no error.
 
 With --second the error comes in the third batch, and a second list is trained before the edit. The

@@ -8,7 +8,7 @@ Kind: lost data (left out in silence)
 Needs: two kills
 Promise: docs/pytorch-models.md#lightning ("A resume raises RolledBack if it would skip batches that
   the job lacks"); CHANGELOG.md ("A resumed epoch keeps Lightning's groups")
-Cause: torch/loop/lightning.py:Trainer.fit has `missed = done % wanted`, and `wanted` is always 1 under
+Cause: torch/loop/lightning.py:Trainer.fit has `missed = done % wanted`, and `wanted` is 1 under
   manual optimization, where the groups are plan.accumulate. With --dropped, _recount adds three
   batches to Lightning's count, which shifts its groups for the rest of the epoch.
 """
