@@ -146,6 +146,10 @@ def test_decimals_are_not_rounded_to_share_a_batch(nest):
         (([2**60 + 1], "int64"), ([None], "int64[pyarrow]"), "int64[pyarrow]", 2),
         (([1], "Int32"), ([0.5], "float64"), "float64", 2),
         (([1], "int32"), ([2**60 + 1], "int64"), "int64", 2),
+        (([0.5], "Float32"), ([0.1], "Float64"), "float64", 2),
+        (([0.5], "Float32"), ([2**24 + 1], "int32"), "float64", 2),
+        (([0.5], "float[pyarrow]"), ([0.1], "float64"), "float64", 2),
+        (([0.1], "Float64"), ([0.5], "Float32"), "Float64", 2),
     ],
 )
 def test_a_joined_batch_keeps_its_values_in_pandas(first, second, kind, other):
@@ -157,6 +161,25 @@ def test_a_joined_batch_keeps_its_values_in_pandas(first, second, kind, other):
     ids = parquet.Parquet.join([table(*first, 1), table(*second, other)]).to_pandas()["id"]
     assert ids.dtype == kind
     assert [None if it is pd.NA else it for it in ids.tolist()] == first[0] + second[0]
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "kind"),
+    [
+        ("Int64", "Int64", "Int64"),
+        ("UInt32", "UInt32", "UInt32"),
+        ("Int8", "Int64", "Int64"),
+        ("Int8", "int64", "Int32"),
+        ("int64[pyarrow]", "Int32", "int64[pyarrow]"),
+    ],
+)
+def test_a_partition_column_is_no_narrower_in_a_joined_batch(first, second, kind):
+    def table(days, dtype):
+        noted = pa.Table.from_pandas(pd.DataFrame({"day": pd.array(days, dtype)}))
+        return pa.table({"day": pa.array(days, pa.int32())}, metadata=noted.schema.metadata)
+
+    days = parquet.Parquet.join([table([1], first), table([300, 300], second)]).to_pandas()["day"]
+    assert (days.dtype, days.tolist()) == (kind, [1, 300, 300])
 
 
 @pytest.mark.parametrize("note", ["{", "[1]", '{"columns": [{}]}'])

@@ -2,43 +2,70 @@
 
 import json
 import re
-from collections.abc import Sequence
+from collections import ChainMap
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from typing import Any
 
 _NULLABLE = re.compile(r"U?Int\d+|u?int\d+\[pyarrow\]")
 
 
-def keep_nullable(joined: Any, slices: Sequence[Any]) -> Any:
-    """Integers that are nullable in one slice are so in the joined table, at its width.
+def fit_note(joined: Any, slices: Sequence[Any]) -> Any:
+    """Gives the joined table a note that holds for the values of every slice.
 
-    That has the first slice's note at most, and pandas makes floats of other integers with nulls.
+    It has the first slice's at most. pandas would round wider floats to that note's type, and make
+    floats of other integers with nulls.
     """
     metadata = joined.schema.metadata or {}
     if all((each.schema.metadata or {}) == metadata for each in slices):
         return joined
     with suppress(AttributeError, LookupError, TypeError, ValueError):  # Of a malformed note.
-        if types := _nullable_types(joined, slices):
+        if types := _outgrown_types(joined, slices[0]) | _nullable_types(joined, slices):
             note = _with_types(joined.schema, types)
             return joined.replace_schema_metadata(metadata | {b"pandas": json.dumps(note)})
     return joined
 
 
+def _noted(table: Any) -> dict[str, str]:
+    """The types in its note, by column."""
+    columns = (table.schema.pandas_metadata or {}).get("columns", ())
+    names = set(table.column_names)
+    return {it["field_name"]: it["numpy_type"] for it in columns if it["field_name"] in names}
+
+
+def _outgrown_types(joined: Any, first: Any) -> dict[str, str]:
+    """Where the join has changed a column's type, "object" leaves the choice to pyarrow."""
+    return {name: "object" for name in _noted(joined) if not _has_type(first, joined.field(name))}
+
+
 def _nullable_types(joined: Any, slices: Sequence[Any]) -> dict[str, str]:
-    """By column. The earliest slice decides between pandas' own integers and pyarrow's."""
+    """Of integers, by column. The earliest slice decides between pandas' own and pyarrow's."""
+    notes = [
+        {name: noted for name, noted in _noted(each).items() if _NULLABLE.fullmatch(noted)}
+        for each in slices
+    ]
     types: dict[str, str] = {}
-    for each in slices:
-        for column in (each.schema.pandas_metadata or {}).get("columns", ()):
-            name, noted = column["field_name"], column["numpy_type"]
-            if name in each.column_names and _NULLABLE.fullmatch(noted):
-                types.setdefault(name, _widened(noted, str(joined.field(name).type)))
+    for name, earliest in ChainMap(*notes).items():
+        field = joined.field(name)
+        if not re.fullmatch(r"u?int\d+", kind := str(field.type)):
+            continue
+        needed = (  # A partition column's type is not its noted one, which its batches have.
+            note.get(name, kind) if _has_type(each, field) else kind
+            for each, note in zip(slices, notes, strict=True)
+        )
+        types[name] = _widest(needed, earliest)
     return types
 
 
-def _widened(noted: str, kind: str) -> str:
-    if not re.fullmatch(r"u?int\d+", kind):
-        return "object"  # It leaves the choice to pyarrow.
-    if noted.endswith("[pyarrow]"):
+def _has_type(table: Any, field: Any) -> bool:
+    index = table.schema.get_field_index(field.name)
+    return bool(index >= 0 and table.field(index).type == field.type)
+
+
+def _widest(integers: Iterable[str], like: str) -> str:
+    kinds = (each.lower().removesuffix("[pyarrow]") for each in integers)
+    kind = max(kinds, key=lambda it: int(it.partition("int")[2]))
+    if like.endswith("[pyarrow]"):
         return f"{kind}[pyarrow]"
     return kind.replace("u", "U").replace("int", "Int")
 

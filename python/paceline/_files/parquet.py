@@ -8,7 +8,7 @@ from typing import Any
 
 from paceline._errors import Error
 from paceline._files.data_file import DataFile, Pulse, Unusable
-from paceline._files.pandas_types import keep_nullable
+from paceline._files.pandas_types import fit_note
 
 _CHECKED_ROWS = 1 << 14
 _NAMES_OF_UTC = {"Etc/UTC", "GMT", "Etc/GMT", "Z", "+00:00"}
@@ -149,10 +149,10 @@ class Parquet(DataFile):
                 field for each in slices if each.schema != joined.schema for field in each.schema
             )
             if not any(_rounds(each.type, joined.field(each.name).type) for each in fields):
-                return keep_nullable(joined.combine_chunks(), slices)
+                return fit_note(joined.combine_chunks(), slices)
         with suppress(pa.ArrowException):
             joined = pa.concat_tables(_alike(slices), promote_options="permissive")
-            return keep_nullable(joined.combine_chunks(), slices)
+            return fit_note(joined.combine_chunks(), slices)
         return None
 
 
