@@ -8,6 +8,7 @@ import time
 from datetime import datetime
 from decimal import Decimal
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -180,6 +181,26 @@ def test_a_partition_column_is_no_narrower_in_a_joined_batch(first, second, kind
 
     days = parquet.Parquet.join([table([1], first), table([300, 300], second)]).to_pandas()["day"]
     assert (days.dtype, days.tolist()) == (kind, [1, 300, 300])
+
+
+def users(ids, name="user", stored=None):
+    frame = pd.DataFrame({"copy": ids}, index=pd.RangeIndex(ids, name=name))
+    return pa.Table.from_pandas(frame, preserve_index=stored)
+
+
+@pytest.mark.parametrize(("first", "name"), [(0, "user"), (100, "user"), (100, None)])
+def test_rows_that_have_moved_do_not_get_the_range_of_a_file(first, name):
+    table, other = users(range(first, first + 2), name), users(range(200, 202), name)
+    shuffled = parquet.Parquet.pick(table, np.array([1, 0]))
+    for batch in shuffled, parquet.Parquet.join([table.slice(1), other.slice(1)]):
+        index = batch.to_pandas().index
+        assert (batch.column_names, index.name, index.tolist()) == (["copy"], None, [0, 1])
+    assert parquet.Parquet.join([table[:1], table[1:]]).equals(table, check_metadata=True)
+
+
+@pytest.mark.parametrize("table", [users(range(2), None), users(range(7, 9), stored=True)])
+def test_a_shuffle_keeps_the_note_of_a_plain_or_stored_index(table):
+    assert parquet.Parquet.pick(table, np.array([1, 0])).schema.metadata == table.schema.metadata
 
 
 @pytest.mark.parametrize("note", ["{", "[1]", '{"columns": [{}]}'])

@@ -1,4 +1,4 @@
-"""The note in a table's schema from which to_pandas() takes each column's type."""
+"""The note in a table's schema from which to_pandas() takes each column's type, and the index."""
 
 import json
 import re
@@ -7,6 +7,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from typing import Any
 
+_MALFORMED = AttributeError, LookupError, TypeError, ValueError  # What a broken note raises.
 _NULLABLE = re.compile(r"U?Int\d+|u?int\d+\[pyarrow\]")
 
 
@@ -19,11 +20,27 @@ def fit_note(joined: Any, slices: Sequence[Any]) -> Any:
     metadata = joined.schema.metadata or {}
     if all((each.schema.metadata or {}) == metadata for each in slices):
         return joined
-    with suppress(AttributeError, LookupError, TypeError, ValueError):  # Of a malformed note.
+    joined = without_range(joined)
+    with suppress(*_MALFORMED):
         if types := _outgrown_types(joined, slices[0]) | _nullable_types(joined, slices):
-            note = _with_types(joined.schema, types)
-            return joined.replace_schema_metadata(metadata | {b"pandas": json.dumps(note)})
+            return _with_note(joined, _with_types(joined.schema, types))
     return joined
+
+
+def without_range(table: Any) -> Any:
+    """For rows that have left their places. pandas keeps consecutive ids only as a noted range,
+    which it would give to any table of that length."""
+    with suppress(*_MALFORMED):
+        note = table.schema.pandas_metadata or {}
+        ranges = (it for it in note.get("index_columns", ()) if isinstance(it, dict))
+        if any((it["name"], it["start"], it["step"]) != (None, 0, 1) for it in ranges):
+            return _with_note(table, note | {"index_columns": []})
+    return table
+
+
+def _with_note(table: Any, note: Any) -> Any:
+    metadata = table.schema.metadata or {}
+    return table.replace_schema_metadata(metadata | {b"pandas": json.dumps(note)})
 
 
 def _noted(table: Any) -> dict[str, str]:

@@ -8,7 +8,7 @@ from typing import Any
 
 from paceline._errors import Error
 from paceline._files.data_file import DataFile, Pulse, Unusable
-from paceline._files.pandas_types import fit_note
+from paceline._files.pandas_types import fit_note, without_range
 
 _CHECKED_ROWS = 1 << 14
 _NAMES_OF_UTC = {"Etc/UTC", "GMT", "Etc/GMT", "Z", "+00:00"}
@@ -136,7 +136,7 @@ class Parquet(DataFile):
             rows = (column.slice(row, 1).chunks for row in order.tolist())
             return pa.chunked_array([chunk for row in rows for chunk in row], column.type)
 
-        return pa.table(list(map(take, examples.columns)), schema=examples.schema)
+        return without_range(pa.table(list(map(take, examples.columns)), schema=examples.schema))
 
     @staticmethod
     def join(slices: Sequence[Any]) -> Any | None:
