@@ -1,11 +1,15 @@
 """A script takes `advance = scheduler.step` above its first loop, and calls that after each step.
 With `scheduler=` and a StepLR, the rate decays twice as fast, and there is no error.
+With --pair, a second optimizer's scheduler is stepped next, by its own step().
 
 A refusal must say what to write, and come before a wrong rate. The control calls scheduler.step().
 Kind: wrong answer
 Promise: docs/pytorch.md, rule 4: "Your own scheduler.step() adds nothing to that"
 Cause: the first loop overrides the scheduler's step(), which a method that is bound already misses.
 """
+# Variants: --pair
+
+import sys
 
 import torch
 
@@ -20,15 +24,23 @@ RIGHT = [1, 1, 0.5, 0.5, 0.25, 0.25]
 def main(job, _, control):
     model, rates = torch.nn.Linear(1, 1), []
     with paceline.connect(job) as worker:
-        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
-        scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 2, 0.5)
+        if "--pair" in sys.argv:
+            scheduled = [torch.optim.SGD([each], lr=1) for each in model.parameters()]
+            optimizer = pt.Optimizer(scheduled, model, worker)
+        else:
+            optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
+            scheduled = [optimizer]
+        scheduler, *others = (torch.optim.lr_scheduler.StepLR(it, 2, 0.5) for it in scheduled)
+        named = [scheduler, *others] if others else scheduler
         advance = (lambda: scheduler.step()) if control else scheduler.step
         try:
-            for _ in optimizer.steps(range(6), scheduler=scheduler):
+            for _ in optimizer.steps(range(6), scheduler=named):
                 rates.append(optimizer.param_groups[0]["lr"])
                 model.weight.sum().backward()
                 optimizer.step()
                 advance()
+                for other in others:
+                    other.step()
         except paceline.InvalidArgument as error:
             print(f"refused after the rates {rates}: {error}")
             return control or rates != RIGHT[: len(rates)] or "scheduler.step()" not in str(error)
