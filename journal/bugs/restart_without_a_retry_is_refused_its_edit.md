@@ -4,7 +4,7 @@
 
 **Cause.** A loop over own batches that is entered again after a caught error counts as a second loop. The restart had no error, so it came to the edit a loop sooner.
 
-**Fix.** The edit's record says how many such loops were left early. A restart that lacks no more loops than that takes over the edit's count.
+**Fix.** The edit's record says how many such loops were left early. A restart that has trained nothing in the epoch, and lacks no more loops than that, takes over the edit's count.
 
 **Set aside.** Only accepting the name would give later loops the records of earlier ones.
 

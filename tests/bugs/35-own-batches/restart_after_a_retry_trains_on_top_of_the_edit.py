@@ -1,15 +1,14 @@
 """An epoch retries its loop over a list after an error in its first batch, makes a named edit,
-and crashes. The restart trains the list again on top of the edit, with no error.
+and crashes. The restart trains the list again on top of the edit, and is then refused.
 
 With --second the error comes in the third batch, and a second list is trained before the edit. The
 restart trains that one again. The control has no caught error.
-Kind: wrong answer, in silence
+Kind: wrong answer
 Needs: an ordinary fault
 Promise: docs/pytorch.md: "in `epochs()`, a loop that has trained yields nothing again once the job
   has made a named edit after it ... A restart knows the batches of a list"
 Cause: a try with no gradient is not in OwnLoops._trained, so the whole retry does not stand for it.
   With --second, the restart's second loop is compared with the first one's retry.
-  Progress.skip_retries lets a restart that has trained pass the edit, so nothing says so.
 """
 # Open: a retry takes a loop's number, and a restart's loops are compared by number
 # Variants: --second

@@ -190,12 +190,14 @@ def test_a_loop_that_was_left_is_known_only_in_the_same_order(job):
     ("options", "second", "wanted"),
     [
         ({"shuffle": True}, [0, 1], 1.5),
-        ({"shuffle": True}, [2, 3], 3.5),  # Other rows do not stand for the try.
-        ({"collate_fn": torch.tensor}, [0, 1], 3.5),  # It is trained again, and not refused.
+        ({"shuffle": True}, [2, 3], None),  # Other rows do not stand for the try.
+        ({"collate_fn": torch.tensor}, [0, 1], None),  # Nor do rows that it does not know.
     ],
 )
 def test_a_restart_passes_the_edit_after_a_retry(job, options, second, wanted):
-    for tries in [([0, 1], 1), (second, 2)], [([0, 1], 2)]:
+    """Unless it has trained on top of the edit."""
+
+    def launch(*tries):
         model = torch.nn.ParameterList([torch.zeros(4)])
         with suppress(CrashError), paceline.connect(job, "w") as worker:
             optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
@@ -208,7 +210,14 @@ def test_a_restart_passes_the_edit_after_a_retry(job, options, second, wanted):
                 with optimizer.editing("decay"):
                     model[0].data.mul_(0.5)
                 raise CrashError
-    assert paceline.observe(job).read({"0": None})["0"].sum() == wanted
+
+    launch(([0, 1], 1), (second, 2))
+    if wanted is None:
+        with pytest.raises(paceline.InvalidArgument, match="decay"):
+            launch(([0, 1], 2))
+    else:
+        launch(([0, 1], 2))
+        assert paceline.observe(job).read({"0": None})["0"].sum() == wanted
 
 
 def test_restarted_ranks_pass_over_their_streams(job):

@@ -49,6 +49,7 @@ class Progress:
         self._data: Data | None = None  # Of the latest loop.
         self._finished_pass: str | None = None  # If that loop has come to its end for good.
         self._left = 0  # Loops over own batches since the origin that have not run out.
+        self._has_trained = False  # Since the origin.
         self._old_passes: list[tuple[str, str]] = []  # This epoch's that other epochs() finished.
         self._origin: Gap | None = None  # If that is the end of epochs().
         # An epoch's later loops over own batches that have had no gradient so far. A rank may be
@@ -81,18 +82,18 @@ class Progress:
         return {"loops": self._meeting.place.loops, "left": self._left} if self._left else {}
 
     def skip_retries(self, edit: dict[str, Any]) -> int:
-        """A restart need not have had those errors. Gives the loops that it lacks."""
+        """A restart that has trained nothing has had no such errors. Gives the loops it lacks."""
         meeting, place = self._meeting, self._meeting.place._replace(loops=edit.get("loops", 0))
         lacking = place.loops - meeting.place.loops
         is_there = 0 < lacking <= edit.get("left", 0) and _gap_name(place) == edit["gap"]
-        if not is_there:
+        if self._has_trained or not is_there:
             return 0
         meeting.go_to(place, meeting.resting)
         self._left = edit["left"]
         return lacking
 
     def count_from(self, place: Place, stage: Stage, gap: Gap | None = None) -> None:
-        self._origin, self._left, self._old_passes = gap, 0, []
+        self._origin, self._left, self._has_trained, self._old_passes = gap, 0, False, []
         self._meeting.go_to(place, stage)
         self._mirror.late_steps.expect(False)
         self.has_own_batches, self._data, self._finished_pass = False, None, None
@@ -139,7 +140,7 @@ class Progress:
             self._count_loops(self._scoring, Data(None))
         if self._meeting.epochs is not None and self._data == Data(None):
             self._meeting.epochs.attendance.note_own_gradient()
-        self.has_gradient = True
+        self.has_gradient = self._has_trained = True
 
     def _require_same_loop(self, epochs: Epochs) -> None:
         """Ranks that give one loop two numbers would train it in turn."""
