@@ -22,6 +22,7 @@ unless a run is named.
 | `table_of_40_columns_is_taken_for_criteos --last` | The variant is gone, and a unit test now expects such a table to be taken for Criteo's | That part of the fix was undone, and the case is the open script `last_of_40_columns_is_not_taken_for_the_label` |
 | `daily_pass_after_pretraining_and_an_edit_is_refused --repeatable`, and two tests of a daily edit after finished epochs | The variant is gone. The tests' successors expect a refusal on the second day, and check the weights | That part of the fix was undone. The case, which 0.8.0 ran rightly, is the open script `daily_clamp_after_pretraining_is_refused` |
 | `test_a_restart_knows_the_same_rows_in_other_batches`, and the padded case of `test_loop_digests.py` | The first takes a `DataLoader` for a regrouped list, and the second is gone | Both pinned a digest that was not exact, and lost rows. Such lists are trained again, which is a known issue |
+| `ARowIsNotScoredByAnothersDecimalMark` | It no longer expects a refusal of `1,5` beside `2.5` | **Weaker.** That refusal hit sound files, and was undone. The case is the open script `row_with_the_other_mark_is_scored_by_its_neighbour` |
 | The two scripts of a rollback after an outage | They start the job again after 30 s at most, since a fix that waits would hang them | Both are open. A fix that only gave up later would pass them |
 
 ## The audit's rule for expiry was wrong

@@ -17,8 +17,9 @@ from paceline.torch.state.resume import Resume
 # They are kept in a group, so that they survive loading into an optimizer that is not wrapped yet.
 _CLOCK, _PASSES = "paceline_clock", "paceline_passes_v1"
 
-# For each model: the worker, and the tables, that earlier optimizers have looped with.
-_looped: weakref.WeakKeyDictionary[nn.Module, tuple[str, set[str]]] = weakref.WeakKeyDictionary()
+# For each model, by job and worker: the tables that earlier optimizers have looped with.
+_looped: weakref.WeakKeyDictionary[nn.Module, dict[tuple[str, str], set[str]]]
+_looped = weakref.WeakKeyDictionary()
 
 
 def require_unstepped(states: Mapping[Any, Mapping[str, Any]]) -> None:
@@ -86,7 +87,7 @@ class RemoteState:
             self._guard(each, resume)
 
     def note_loop(self) -> None:
-        _looped[self._model] = self._worker.name, self._looped_tables() | self._groups.trained()
+        self._looped_tables().update(self._groups.trained())
 
     def require_in_place(self) -> None:
         for each in self._guarded:
@@ -95,8 +96,8 @@ class RemoteState:
                 each.state = self._empty
 
     def _looped_tables(self) -> set[str]:
-        worker, tables = _looped.get(self._model, ("", set()))
-        return tables if worker == self._worker.name else set()
+        by_worker = _looped.setdefault(self._model, {})
+        return by_worker.setdefault((self._worker.job, self._worker.name), set())
 
     def _guard(self, optimizer: torch.optim.Optimizer, resume: Resume) -> None:
         """Marks each state_dict() with its clock and passes, by which a loaded one is judged."""
