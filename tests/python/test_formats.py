@@ -35,6 +35,7 @@ TRAININGS = {
     "jobs-8.tar.xz": format3,
     "jobs-8-released.tar.xz": format3,
     "jobs-9.tar.xz": format3,
+    "jobs-10.tar.xz": format3,
 }
 
 
