@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from paceline._conditions import Assigned, Atom, Condition, assign_if
 from paceline._errors import Error, InvalidArgument
+from paceline._observer import Snapshot
 from paceline._packed import Keys
 from paceline._worker import Worker
 
@@ -81,6 +82,19 @@ class Kept:
                     del counts[name]
                     found |= {name: value} if name_size else {}
         return found
+
+    def names(self, snapshot: Snapshot) -> list[str]:
+        """Of all records."""
+        keys, names = snapshot.keys(self.table).astype(np.int64), []
+        firsts = keys[keys % 2**_ROW_BITS == 0]
+        headers = snapshot.read({self.table: firsts})[self.table].astype("<u2")
+        for key, header in zip(firsts, headers, strict=True):
+            data, end = header.tobytes(), _HEADER.size + _HEADER.unpack_from(header)[1]
+            if end > _ROW_BYTES:
+                rows = snapshot.read({self.table: key + np.arange(-(-end // _ROW_BYTES))})
+                data = rows[self.table].astype("<u2").tobytes()
+            names.append(data[_HEADER.size : end].decode())
+        return names
 
     @staticmethod
     def first_keys(names: Iterable[str]) -> Keys:
