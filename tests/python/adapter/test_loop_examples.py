@@ -1,15 +1,12 @@
-"""A step weighs as its examples do, and one that has no count never meets one that has."""
+"""A step weighs as its examples do. With several workers, one that has no count is refused."""
 
 import io
-import os
 
 import pytest
 import torch
 from loop_support import (
     BATCHES,
     IDS,
-    a_pass,
-    after_steps,
     assert_job_has,
     loss_of,
     on_ranks,
@@ -40,70 +37,70 @@ def buckets(ids, size, **options):
     return DataLoader(Subset(ids, range(len(ids))), batch_sampler=indices, **options)
 
 
-LOADERS = {
+UNCOUNTED = {
+    "list": lambda ids, size: ids.split(size),
     "bar": lambda ids, size: bar(DataLoader(ids, size)),
-    "disabled bar": lambda ids, size: bar(DataLoader(ids, size), disable=True),
     "own sampler": buckets,
-    "own sampler in a bar": lambda ids, size: bar(buckets(ids, size)),
     "stream": lambda ids, size: DataLoader(Stream(ids), size),
     "in any order": lambda ids, size: DataLoader(ids, size, in_order=False),
 }
 
 
-@pytest.mark.parametrize("kind", LOADERS)
-def test_a_loaders_batches_weigh_as_their_examples(job, kind):
+@pytest.mark.parametrize("kind", [*UNCOUNTED, "loader"])
+def test_batches_weigh_as_their_examples(job, kind):
     def script(worker, rank):
-        model, optimizer = wrap(worker, norm=False, rank=rank)
-        loader = DataLoader(IDS[:9], 3) if rank else LOADERS[kind](IDS[9:], 10)
+        model, optimizer = wrap(worker, norm=False, rank=rank, workers=2)
         for _ in range(2):
-            train(model, optimizer, loader)
+            if rank or kind == "loader":
+                train(model, optimizer, DataLoader(IDS[:9], 3) if rank else DataLoader(IDS[9:], 10))
+                continue
+            for ids in bar(optimizer.steps(UNCOUNTED[kind](IDS[9:], 10))):
+                optimizer.backward(loss_of(model, ids), len(ids))
+                optimizer.step()
 
     on_ranks(job, script)
     joined = [torch.cat(it) for it in zip(IDS[:9].split(3), IDS[9:].split(10), strict=True)]
     assert_job_has(job, trained_alone(joined * 2, norm=False))
 
 
-def test_a_counted_loader_keeps_its_workers_and_its_own_batches(worker):
-    options = {"num_workers": 1, "persistent_workers": True, "collate_fn": lambda _: os.getpid()}
-    (_, optimizer), loader, processes = wrap(worker), buckets(IDS, 20, **options), set()
-    for _ in range(2):
-        for process in optimizer.steps(loader):
-            processes.add(process)
-            optimizer.skip()
-        assert [type(each) for each in loader] == [int, int]
-    assert len(processes) == 1
+@pytest.mark.parametrize("kind", UNCOUNTED)
+def test_a_batch_with_no_count_is_refused_in_a_declared_fleet(worker, kind):
+    model, optimizer = wrap(worker, rank=0, workers=2)
+    with pytest.raises(paceline.InvalidArgument, match=r"optimizer.backward\(loss, examples\)"):
+        train(model, optimizer, UNCOUNTED[kind](IDS, 5))
+    assert optimizer.ticket is None
 
 
-@pytest.mark.parametrize("kinds", [("list", "loader"), ("loader", "list"), ("pass", "list")])
-def test_a_worker_that_counts_otherwise_than_another_is_refused(job, worker, kinds):
-    sources = {"list": BATCHES, "loader": DataLoader(IDS, 5)}
-    sources["pass"] = DataLoader(IDS, batch_sampler=a_pass())
-    paceline.set_mode("async", job)
-    with paceline.connect(job, "other") as other:
-        first, second = wrap(worker, workers=2), wrap(other, workers=2)
-        next(steps := after_steps(*first, sources[kinds[0]]))
-        with pytest.raises(paceline.InvalidArgument, match="would weigh as one"):
-            train(*second, sources[kinds[1]])
-        assert second[1].ticket is None
-        steps.close()
-
-
-def test_one_script_may_have_loops_of_both_kinds(job):
-    def script(worker, rank):
-        model, optimizer = wrap(worker, norm=False, rank=rank)
-        for batches in BATCHES, DataLoader(IDS, 5), BATCHES:
-            train(model, optimizer, batches)
-
-    on_ranks(job, script)
-    assert_job_has(job, trained_alone(BATCHES * 3, norm=False))
-
-
-def test_a_loop_that_counts_only_some_steps_is_refused(job, worker):
+def test_a_batch_with_no_count_is_refused_once_another_worker_has_come(job, worker):
     paceline.set_mode("async", job)
     model, optimizer = wrap(worker)
     batches = iter(optimizer.steps(BATCHES))
+    loss_of(model, next(batches)).backward()
+    optimizer.step()
+    with paceline.connect(job, "other") as other:
+        other.begin()
+        worker.tables()
+        loss_of(model, next(batches)).backward()
+        with pytest.raises(paceline.InvalidArgument, match="with several workers"):
+            optimizer.step()
+
+
+def test_a_lone_worker_may_count_only_some_steps(job, worker):
+    paceline.set_mode("async", job)
+    model, optimizer = wrap(worker)
+    for at, ids in enumerate(optimizer.steps(BATCHES)):
+        loss = loss_of(model, ids)
+        optimizer.backward(loss, len(ids)) if at % 2 else loss.backward()
+        optimizer.step()
+    assert_job_has(job, trained_alone())
+
+
+def test_a_step_that_counts_only_some_batches_is_refused(worker):
+    model, optimizer = wrap(worker)
+    batches = iter(optimizer.steps(BATCHES, accumulate=2))
     optimizer.backward(loss_of(model, next(batches)), 5)
     optimizer.step()
     loss_of(model, next(batches)).backward()
-    with pytest.raises(paceline.InvalidArgument, match="only some steps"):
+    with pytest.raises(paceline.InvalidArgument, match="only some batches"):
         optimizer.step()
+    assert optimizer.ticket is None

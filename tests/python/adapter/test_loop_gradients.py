@@ -17,6 +17,7 @@ from loop_support import (
     loss_of,
     sgd,
     train,
+    trained_alone,
     wrap,
 )
 from torch import nn
@@ -33,14 +34,12 @@ CLEARINGS = {
 }
 
 
-def groups(model, optimizer, before=lambda _: None, after=lambda _: None, loss=None):
-    """Two of three batches. A batch is skipped if `after` gives "skip"."""
-    for at, ids in enumerate(loop(optimizer, BATCHES[:6], accumulate=3), 1):
-        before(at)
+def groups(model, optimizer, after=lambda _: None, loss=None):
+    """Two of three batches."""
+    for at, ids in enumerate(loop(optimizer, DataLoader(IDS[:30], 5), accumulate=3), 1):
         ((loss if loss and at % 3 == 0 else loss_of)(model, ids) / 3).backward()
-        if after(at) == "skip":
-            optimizer.skip()
-        elif at % 3 == 0:
+        after(at)
+        if at % 3 == 0 or is_ours(optimizer):
             optimizer.step()
             optimizer.zero_grad()
 
@@ -49,64 +48,55 @@ def rows_alone(model, ids):
     return model.user(ids).square().mean()
 
 
-@pytest.mark.parametrize("how", CLEARINGS)
-@pytest.mark.parametrize("batch", [2, 3])
-def test_clearing_amid_a_group_drops_its_earlier_batches(worker, how, batch):
-    def script(model, optimizer):
-        groups(model, optimizer, lambda at: at == batch and clear(model, optimizer))
+def test_a_batch_that_ends_with_no_step_is_refused_before_the_job_takes_any(worker):
+    def learn():
+        for at, ids in enumerate(optimizer.steps(BATCHES, accumulate=3), 1):
+            (loss_of(model, ids) / 3).backward()
+            if at % 3 == 0:
+                optimizer.step()
 
-    clear = CLEARINGS[how]
-    assert_alike(worker, script, norm=False)
-
-
-@pytest.mark.parametrize("how", CLEARINGS)
-def test_clearing_reaches_a_layer_that_later_batches_leave_out(worker, how):
-    def script(model, optimizer):
-        groups(model, optimizer, lambda at: at == 3 and clear(model, optimizer), loss=rows_alone)
-
-    clear = CLEARINGS[how]
-    assert_alike(worker, script, norm=False)
-
-
-@pytest.mark.parametrize("layer", ["user", "top"])
-def test_one_gradient_may_be_cleared_amid_a_group(worker, layer):
-    def script(model, optimizer):
-        groups(model, optimizer, after=lambda at: at == 2 and getattr(model, layer).zero_grad())
-
-    assert_alike(worker, script, norm=False)
-
-
-@pytest.mark.parametrize("how", CLEARINGS)
-def test_a_group_that_is_cleared_at_its_last_batch_trains_nothing(worker, how):
-    def script(model, optimizer):
-        def after(at):
-            if at == 3:
-                CLEARINGS[how](model, optimizer)
-            return at == 3 and is_ours(optimizer) and "skip"
-
-        groups(model, optimizer, after=after)
-
-    assert_alike(worker, script, norm=False)
-
-
-@pytest.mark.parametrize(
-    "change",
-    [
-        lambda model: model.ad.zero_grad(),
-        lambda model: model.ad.weight.grad.zero_(),
-        lambda model: model.top.zero_grad(),
-        lambda model: model.top.weight.grad.mul_(0.5),
-    ],
-)
-def test_a_change_with_step_is_refused_though_the_last_batch_lacks_that_gradient(worker, change):
-    model, optimizer = wrap(worker, norm=False, own_gradients=True)
-    with pytest.raises(paceline.InvalidArgument, match="on every batch"):
-        groups(model, optimizer, after=lambda at: at == 3 and [change(model)], loss=rows_alone)
+    model, optimizer = wrap(worker)
+    with pytest.raises(paceline.InvalidArgument, match="on every batch, with no `if`"):
+        learn()
     assert optimizer.ticket is None
 
 
+@pytest.mark.parametrize("how", CLEARINGS)
+def test_clearing_reaches_only_the_batch_in_hand(worker, how):
+    model, optimizer = wrap(worker, norm=False)
+    for ids in optimizer.steps(BATCHES[:6], accumulate=3):
+        model(ids).sum().backward()
+        CLEARINGS[how](model, optimizer)
+        (loss_of(model, ids) / 3).backward()
+        optimizer.step()
+    assert_job_has(worker.job, trained_alone(IDS[:30].split(15), norm=False))
+
+
+@pytest.mark.parametrize("layer", ["user", "top"])
+def test_one_layers_gradient_may_be_cleared_in_every_batch(worker, layer):
+    def script(model, optimizer):
+        groups(model, optimizer, after=lambda _: getattr(model, layer).zero_grad())
+
+    assert_alike(worker, script, norm=False)
+
+
+@pytest.mark.parametrize("how", ["optimizer", "model"])
+def test_clearing_after_two_parts_of_a_batch_is_refused(worker, how):
+    model, optimizer = wrap(worker, norm=False)
+    for ids in optimizer.steps(BATCHES[:1]):
+        for part in ids.split(3):
+            optimizer.backward(loss_of(model, part), len(part), new_examples=True)
+        CLEARINGS[how](model, optimizer)
+        optimizer.backward(loss_of(model, ids), len(ids))
+        with pytest.raises(paceline.InvalidArgument, match="before the first part"):
+            optimizer.step()
+        optimizer.skip()
+    assert_job_has(worker.job, Model(norm=False))
+
+
 def mask(model):
-    model.top.weight.grad[:, ::2] = 0
+    if model.top.weight.grad is not None:
+        model.top.weight.grad[:, ::2] = 0
 
 
 def test_a_mask_on_every_batch_may_meet_a_layer_that_one_leaves_out(worker):
@@ -116,8 +106,8 @@ def test_a_mask_on_every_batch_may_meet_a_layer_that_one_leaves_out(worker):
     assert_alike(worker, script, norm=False, own_gradients=True)
 
 
-@pytest.mark.parametrize("every", [1, 3, "parts"])
-def test_a_step_hook_has_the_gradient_of_the_whole_step(worker, every):
+@pytest.mark.parametrize("kind", ["batches", "parts"])
+def test_a_step_hook_has_the_gradient_of_the_whole_step(worker, kind):
     def hooked(worker):
         def hook(*_):
             norms.extend(it.grad.norm().item() for it in model.parameters())
@@ -129,19 +119,18 @@ def test_a_step_hook_has_the_gradient_of_the_whole_step(worker, every):
         return model, optimizer, norms
 
     model, optimizer, norms = hooked(worker)
-    if every == "parts":
+    if kind == "parts":
         for parts in optimizer.steps(IDS.split(4), micro_batches=3, trim=False):
             for ids in parts:
                 optimizer.backward(loss_of(model, ids), len(ids))
             optimizer.step()
     else:
-        for at, ids in enumerate(optimizer.steps(DataLoader(IDS[:30], 4), accumulate=3), 1):
+        for ids in optimizer.steps(DataLoader(IDS[:30], 4), accumulate=3):
             (loss_of(model, ids) / 3).backward()
-            if at % every == 0:
-                optimizer.step()
+            optimizer.step()
     assert [it.grad for it in model.parameters()] == [None] * 4
     model, optimizer, expected = hooked(None)
-    train(model, optimizer, (IDS if every == "parts" else IDS[:30]).split(12))
+    train(model, optimizer, (IDS if kind == "parts" else IDS[:30]).split(12))
     assert norms == pytest.approx(expected, rel=1e-4)
     assert_job_has(worker.job, model)
 
@@ -158,7 +147,7 @@ def pair(worker, script, make=lambda: nn.ParameterList([torch.ones(2), torch.one
 def threes(optimizer, batches):
     for at, batch in enumerate(loop(optimizer, batches, accumulate=3), 1):
         yield batch
-        if at % 3 == 0:
+        if at % 3 == 0 or is_ours(optimizer):
             optimizer.step()
             optimizer.zero_grad()
 
@@ -190,24 +179,23 @@ def test_a_mask_that_leaves_only_zeros_clears_nothing(worker, how):
     def script(model, optimizer):
         for used in threes(optimizer, [1, 0, 1, 1, 1, 0, 1, 1e-9, 1]):
             ((model[0] * used + model[1] if used else model[1]).sum() / 3).backward()
-            MASKS[how](model[0].grad)
+            if model[0].grad is not None:
+                MASKS[how](model[0].grad)
 
     pair(worker, script, own_gradients=True)
 
 
-def zeroing(zero, is_late):
+def zeroing(zero):
     def script(model, optimizer):
         for at in threes(optimizer, range(3)):
-            if is_late:
-                (model[0].sum() / 3).backward()
-            if at == 1:
+            (model[0].sum() / 3).backward()
+            if at == 0:
                 zero(model[0].grad)
             ((model[0] + model[1]).sum() / 3).backward()
 
     return script
 
 
-@pytest.mark.parametrize("is_late", [False, True])
 @pytest.mark.parametrize(
     "zero",
     [
@@ -216,17 +204,12 @@ def zeroing(zero, is_late):
         lambda it: it.__setitem__(slice(None), 0),
         lambda it: torch._foreach_zero_([it]),
         nn.init.zeros_,
+        lambda it: it[:2].zero_(),
+        lambda it: it.numpy().fill(0),
     ],
 )
-def test_each_call_that_clears_is_followed(worker, zero, is_late):
-    pair(worker, zeroing(zero, is_late))
-
-
-@pytest.mark.parametrize("is_late", [False, True])
-@pytest.mark.parametrize("zero", [lambda it: it[:2].zero_(), lambda it: it.numpy().fill(0)])
-def test_other_writes_of_zeros_are_refused_as_changes(worker, zero, is_late):
-    with pytest.raises(paceline.InvalidArgument, match="has changed since backward"):
-        pair(worker, zeroing(zero, is_late))
+def test_each_call_that_clears_is_followed(worker, zero):
+    pair(worker, zeroing(zero))
 
 
 def put_aside(it):
@@ -248,7 +231,8 @@ def test_a_gradient_that_is_computed_from_the_old_one_clears_nothing(worker, cha
     def script(model, optimizer):
         for used in threes(optimizer, [1, 0, 1, 1, 1, 0]):
             ((model[0] + model[1] if used else model[1]).sum() / 3).backward()
-            change(model[0])
+            if model[0].grad is not None:
+                change(model[0])
 
     pair(worker, script, own_gradients=True)
 
@@ -256,11 +240,11 @@ def test_a_gradient_that_is_computed_from_the_old_one_clears_nothing(worker, cha
 @pytest.mark.filterwarnings("ignore:To copy construct")
 @pytest.mark.parametrize("copied", [torch.tensor, lambda it: torch.autograd.Variable(it.data)])
 @pytest.mark.parametrize("when", [{2}, {None}, {2, 0}])
-def test_a_copy_that_is_not_heard_clears_nothing(worker, copied, when):
+def test_a_copy_clears_nothing(worker, copied, when):
     def script(model, optimizer):
         for used in threes(optimizer, [1, 2, 3, 1, None, 3, 1, 0, 3]):
             ((model[1] if used is None else model[0] * used + model[1]).sum() / 3).backward()
-            if used in when:
+            if used in when and model[0].grad is not None:
                 model[0].grad = copied(model[0].grad)
 
     pair(worker, script, own_gradients=True)
@@ -270,7 +254,8 @@ def test_a_copy_may_be_written_to_on_every_batch(worker):
     def script(model, optimizer):
         for used in threes(optimizer, [1, 2, None]):
             ((model[1] if used is None else model[0] * used + model[1]).sum() / 3).backward()
-            model[0].grad = model[0].grad.clone().clamp_(-100, 100)
+            if model[0].grad is not None:
+                model[0].grad = model[0].grad.clone().clamp_(-100, 100)
 
     pair(worker, script, own_gradients=True)
 
@@ -357,29 +342,11 @@ def test_a_table_that_is_frozen_before_backward_stands_still(worker):
     assert_alike(worker, script)
 
 
-@pytest.mark.parametrize(("zeroed", "is_refused"), [("", True), ("0", True), ("1", False)])
-def test_zeros_that_momentum_would_go_on_with_are_refused(worker, zeroed, is_refused):
-    def step(head):
-        next(batches)
-        model.get_submodule(zeroed).zero_grad(set_to_none=False)
-        model[head](torch.ones(2)).sum().backward()
-        optimizer.step()
-
-    model = nn.ModuleList([nn.Linear(2, 1), nn.Linear(2, 1)])
-    optimizer = pt.Optimizer(sgd(model, momentum=0.5), model, worker)
-    batches = iter(optimizer.steps(range(2)))
-    step(0)
-    if is_refused:
-        with pytest.raises(paceline.InvalidArgument, match="set_to_none=False"):
-            step(1)
-    else:
-        step(1)
-
-
 @pytest.mark.parametrize("make", [sgd, partial(sgd, momentum=0.5, weight_decay=0.1)])
 def test_a_gans_second_step_is_told_what_to_write(worker, make):
     def learn(is_gan):
         for noise in optimizer.steps([torch.ones(4, 2)] * 2):
+            optimizer.zero_grad()
             fake = maker(noise)
             judge(fake.detach()).mean().backward()
             if is_gan:
@@ -393,3 +360,44 @@ def test_a_gans_second_step_is_told_what_to_write(worker, make):
     learn(False)
     with pytest.raises(paceline.InvalidArgument, match="each batch takes one"):
         learn(True)
+
+
+def heads(model, optimizer, clear, freezes=False):
+    """The first head has a gradient only in the first batch."""
+    for at in loop(optimizer, range(3)):
+        clear(model, optimizer)
+        model[0].requires_grad_(not (freezes and at))
+        used = model if freezes or not at else model[1:]
+        sum(head(torch.ones(2)) for head in used).sum().backward()
+        optimizer.step()
+
+
+def two_heads():
+    return nn.ModuleList([nn.Linear(2, 1), nn.Linear(2, 1)])
+
+
+@pytest.mark.parametrize("freezes", [False, True])
+@pytest.mark.parametrize(
+    "clear",
+    [CLEARINGS["optimizer"], CLEARINGS["model"], lambda model, _: [it.zero_grad() for it in model]],
+)
+def test_a_layer_that_zero_grad_has_cleared_stands_still(worker, clear, freezes):
+    pair(worker, partial(heads, clear=clear, freezes=freezes), two_heads)
+
+
+@pytest.mark.parametrize("freezes", [False, True])
+@pytest.mark.parametrize(
+    "clear",
+    [
+        CLEARINGS["in place"],
+        lambda _, optimizer: optimizer.zero_grad(set_to_none=False),
+        lambda model, _: model[1].zero_grad(),
+        lambda model, _: [it.grad.zero_() for it in model.parameters() if it.grad is not None],
+    ],
+)
+def test_zeros_that_momentum_would_go_on_with_are_refused(worker, clear, freezes):
+    model = two_heads()
+    optimizer = pt.Optimizer(sgd(model, momentum=0.5), model, worker)
+    with pytest.raises(paceline.InvalidArgument, match="the optimizer's or the model's zero_grad"):
+        heads(model, optimizer, clear, freezes)
+    assert optimizer.clock == 1

@@ -30,19 +30,17 @@ SOURCES = {
 }
 
 
-def accumulate(model, optimizer, batches, every=1, at=lambda _: None):
+def accumulate(model, optimizer, batches, at=lambda _: None):
     for index, ids in enumerate(optimizer.steps(batches, accumulate=3), 1):
         (loss_of(model, ids) / 3).backward()
         at(index)
-        if index % every == 0:
-            optimizer.step()
+        optimizer.step()
 
 
-@pytest.mark.parametrize("every", [1, 3])
 @pytest.mark.parametrize("source", SOURCES)
-def test_a_short_last_group_is_scaled_up_and_stepped_on(worker, source, every):
+def test_a_short_last_group_is_scaled_up_and_stepped_on(worker, source):
     model, optimizer = wrap(worker, norm=False)
-    accumulate(model, optimizer, SOURCES[source](), every)
+    accumulate(model, optimizer, SOURCES[source]())
     assert_job_has(worker.job, trained_alone(JOINED, norm=False))
 
 
@@ -95,7 +93,7 @@ def test_a_dropped_group_comes_again_whole(job, worker, source, place):
         model, optimizer = wrap(worker)
         if worker is not None:
             accumulate(
-                model, optimizer, batches, 3, lambda at: at == place and command(job, "evict", "w")
+                model, optimizer, batches, lambda at: at == place and command(job, "evict", "w")
             )
         for group in () if worker else JOINED:
             optimizer.zero_grad()
@@ -118,7 +116,7 @@ def test_a_rollback_amid_a_group_takes_whole_groups_back(job, worker, source, tm
             paceline.restore(tmp_path / "saved", job, replace=True)
 
     model, optimizer = wrap(worker, norm=False)
-    accumulate(model, optimizer, SOURCES[source](), 3, at)
+    accumulate(model, optimizer, SOURCES[source](), at)
     assert_job_has(job, trained_alone(JOINED, norm=False))
 
 
@@ -131,25 +129,6 @@ def test_after_a_break_amid_a_group_its_batches_come_again(worker):
             break
     assert train_pass(model, optimizer, a_pass()) == list(range(len(IDS)))
     assert_job_has(worker.job, trained_alone())
-
-
-def test_a_cursor_is_saved_with_its_group_or_refused(worker):
-    model, optimizer = wrap(worker, norm=False)
-
-    def go_on(every):
-        done = int(worker.cursor or 0)
-        for at in optimizer.steps(range(done, len(BATCHES)), accumulate=3):
-            (loss_of(model, BATCHES[at]) / 3).backward()
-            if (at + 1) % every == 0:
-                optimizer.step(cursor=b"%d" % (at + 1))
-
-    with pytest.raises(paceline.InvalidArgument, match=r"step\(cursor=...\) on every batch"):
-        go_on(every=3)
-    optimizer.ticket.wait()
-    assert worker.cursor == b"6"
-    go_on(every=1)
-    assert worker.cursor == b"7"
-    assert_job_has(worker.job, trained_alone(JOINED, norm=False))
 
 
 @pytest.mark.parametrize("is_pushed", [False, True])
@@ -289,69 +268,22 @@ def test_a_step_on_own_batches_that_a_break_has_lost_is_an_error(worker, then):
         train(model, optimizer) if then == "loop" else worker.close()
 
 
-@pytest.mark.parametrize("own_gradients", [False, True])
-def test_a_change_to_only_a_groups_last_gradient_is_refused(worker, own_gradients):
-    def change(index):
-        if index % 3 == 0:
-            model.top.bias.grad = model.top.bias.grad.sign() if own_gradients else None
-
-    model, optimizer = wrap(worker, own_gradients=own_gradients)
-    with pytest.raises(paceline.InvalidArgument, match="on every batch"):
-        accumulate(model, optimizer, BATCHES, 3, change)
-    assert optimizer.ticket is None
-
-
-def count_on(model, optimizer, batches, count, k=3):
-    for ids in optimizer.steps(batches, accumulate=k):
-        (loss_of(model, ids) / k).backward()
-        if next(count) % k == 0:
-            optimizer.step()
-
-
-@pytest.mark.parametrize("source", SOURCES)
-@pytest.mark.parametrize("first", [4, 5])
-def test_a_count_that_runs_on_across_loops_is_refused_before_it_shifts_a_group(
-    worker, source, first
-):
-    (model, optimizer), count = wrap(worker, norm=False), itertools.count(1)
-    count_on(model, optimizer, BATCHES[:first], count)
-    with pytest.raises(paceline.InvalidArgument, match="runs on across loops"):
-        count_on(model, optimizer, SOURCES[source](), count)
-    accumulate(model, optimizer, SOURCES[source](), 3)
-    assert_job_has(worker.job, trained_alone(IDS[: 5 * first].split(15) + JOINED, norm=False))
-
-
-@pytest.mark.parametrize("batches", [1, 2])
-def test_a_count_that_runs_on_is_refused_in_loops_shorter_than_a_group(worker, batches):
-    (model, optimizer), count = wrap(worker, norm=False), itertools.count(1)
-    count_on(model, optimizer, BATCHES[:batches], count, 2 * batches)
-    with pytest.raises(paceline.InvalidArgument, match="runs on across loops"):
-        count_on(model, optimizer, BATCHES[:batches], count, 2 * batches)
-    assert_job_has(worker.job, trained_alone([IDS[: 5 * batches]], norm=False))
-
-
-@pytest.mark.parametrize("start", [0, 2])
-def test_a_count_that_begins_amid_a_group_is_refused(worker, start):
-    model, optimizer = wrap(worker)
-    with pytest.raises(paceline.InvalidArgument, match="begins at 0"):
-        count_on(model, optimizer, BATCHES, itertools.count(start))
-    assert optimizer.ticket is None
-
-
-def test_a_count_may_run_on_across_loops_of_whole_groups(worker):
-    (model, optimizer), count = wrap(worker, norm=False), itertools.count(1)
-    for _ in range(2):
-        count_on(model, optimizer, BATCHES[:6], count)
-    assert_job_has(worker.job, trained_alone(JOINED[:2] * 2, norm=False))
-
-
-def test_a_count_by_loop_may_skip_a_batch_after_a_short_group(worker):
+def test_a_batch_may_be_skipped_after_a_short_group(worker):
     model, optimizer = wrap(worker, norm=False)
     for _ in range(2):
         for index, ids in enumerate(optimizer.steps(BATCHES, accumulate=3), 1):
             (loss_of(model, ids) / 3).backward()
             if index == 1:
                 optimizer.skip()
-            elif index % 3 == 0:
+            else:
                 optimizer.step()
     assert_job_has(worker.job, trained_alone((IDS[5:15], *JOINED[1:]) * 2, norm=False))
+
+
+@pytest.mark.parametrize("source", SOURCES)
+@pytest.mark.parametrize("first", [4, 5, 6])
+def test_each_loop_begins_a_new_group(worker, source, first):
+    model, optimizer = wrap(worker, norm=False)
+    accumulate(model, optimizer, BATCHES[:first])
+    accumulate(model, optimizer, SOURCES[source]())
+    assert_job_has(worker.job, trained_alone(IDS[: 5 * first].split(15) + JOINED, norm=False))

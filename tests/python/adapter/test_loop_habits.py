@@ -38,14 +38,13 @@ def skip(optimizer):
 
 
 @habit
-def accumulating_with_an_if(model, optimizer):
+def accumulating(model, optimizer):
     for _ in range(2):
         for index, ids in enumerate(loop(optimizer, BATCHES[:6], accumulate=3), 1):
             (loss_of(model, ids) / 3).backward()
-            if index % 3 == 0:
+            if index % 3 == 0 or is_ours(optimizer):
                 optimizer.step()
                 optimizer.zero_grad()
-        optimizer.step()  # On a rest, of which there is none.
 
 
 @habit
@@ -161,7 +160,7 @@ def an_iterator_that_reuses_its_buffer(model, optimizer):
     batches = (buffer.copy_(each) for each in BATCHES[:6])
     for index, ids in enumerate(loop(optimizer, batches, accumulate=2)):
         (loss_of(model, ids) / 2).backward()
-        if index % 2:
+        if index % 2 or is_ours(optimizer):
             optimizer.step()
             optimizer.zero_grad()
 
@@ -255,7 +254,7 @@ def pausing_amid_an_accumulation(model, optimizer):
     losses = []
     for index, ids in enumerate(loop(optimizer, BATCHES[:6], accumulate=3), 1):
         (loss_of(model, ids) / 3).backward()
-        if index % 3 == 0:
+        if index % 3 == 0 or is_ours(optimizer):
             optimizer.step()
             optimizer.zero_grad()
         with optimizer.paused() if is_ours(optimizer) else torch.no_grad(), torch.no_grad():
@@ -267,7 +266,7 @@ def pausing_amid_an_accumulation(model, optimizer):
 def weight_averaging(model, optimizer):
     average = swa_utils.AveragedModel(model, multi_avg_fn=swa_utils.get_ema_multi_avg_fn(0.5))
     schedule = swa_utils.SWALR(optimizer, 0.01, anneal_epochs=3)
-    for _ in after_steps(model, optimizer):
+    for _ in after_steps(model, optimizer, scheduler=schedule):
         schedule.step()
         average.update_parameters(model)
     return average.eval()(IDS), pickle.loads(pickle.dumps(schedule)).last_epoch
@@ -323,7 +322,7 @@ def saving_and_loading_the_optimizer(model, optimizer):
 def a_loss_that_is_a_sum(model, optimizer):
     for index, ids in enumerate(loop(optimizer, accumulate=2), 1):
         backward(optimizer, loss_of(model, ids) * len(ids), len(ids))
-        if index % 2 == 0 or index == len(BATCHES):
+        if index % 2 == 0 or index == len(BATCHES) or is_ours(optimizer):
             optimizer.step()
             optimizer.zero_grad()
 
