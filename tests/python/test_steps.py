@@ -46,6 +46,17 @@ def test_one_thread_drives_two_workers_in_lockstep(up):
     assert_array_equal(cluster.observe("t"), [3])
 
 
+def test_a_cursor_holds_16_kib(up):
+    cluster, cursor = up(), bytes(range(256)) * 64
+    with cluster.connect("w") as worker:
+        step = worker.begin()
+        with pytest.raises(paceline.InvalidArgument, match="over the limit of 16384"):
+            step.push(cursor=cursor + b"!")
+        step.push(cursor=cursor)
+    with cluster.connect("w") as worker:
+        assert worker.cursor == cursor
+
+
 def test_the_cursor_survives_a_replacement_and_a_restart(up):
     cluster = up()
     first = cluster.connect("w")

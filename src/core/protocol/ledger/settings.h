@@ -8,7 +8,7 @@
 namespace paceline {
 
 constexpr uint32_t kMaxWindow = 64;
-constexpr size_t kMaxCursorBytes = 4096;
+constexpr size_t kMaxCursorBytes = 16 << 10;
 constexpr size_t kMaxTables = 4096;
 constexpr uint32_t kDepartedKept = 1000;  // Also for a job whose settings lack it.
 constexpr int kMaxTunings = kMaxTables;   // In one step.
