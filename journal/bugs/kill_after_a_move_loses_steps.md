@@ -1,5 +1,7 @@
 # A kill after a move loses steps
 
+Closed since: see [moved jobs](../moved-jobs.md).
+
 **Open,** but no longer silent. It was found by reading the manual, and is what remains of [steps_during_move_are_lost](steps_during_move_are_lost.md).
 
 **What was fixed.** The manual says that only `down --force` gives those steps up. That held only while some old process lived. With all of them dead, `up` started the stale copy without a word.

@@ -5,6 +5,7 @@
 
 #include "cluster/cli_test.h"
 #include "runtime/config/files.h"
+#include "runtime/config/rescue_notice.h"
 
 namespace paceline {
 namespace {
@@ -161,8 +162,9 @@ class MovedFolder : public Folder {
  protected:
   fs::path moved() const { return scratch() / "moved"; }
 
-  // Returns the nodes, by name.
-  std::map<std::string, Process> Move(const std::function<void()>& meanwhile) {
+  // Returns the nodes, by name. The `killed` get no moment after the deletion.
+  std::map<std::string, Process> Move(const std::function<void()>& meanwhile,
+                                      const std::vector<std::string>& killed = {}) {
     const LocalCluster cluster = LocalCluster::Open(job(), {.owned = false});
     std::map<std::string, Process> nodes;
     for (const LocalNode& node : cluster.nodes())
@@ -177,18 +179,33 @@ class MovedFolder : public Folder {
     };
     while_paused([&] { Copy(job(), "moved"); });
     meanwhile();
-    while_paused([&] { fs::remove_all(job()); });
+    while_paused([&] {
+      fs::remove_all(job());
+      for (const std::string& name : killed) nodes.at(name).Kill();
+    });
     return nodes;
   }
 };
 
-TEST_F(MovedFolder, SavesNothingMoreAndGoesOnOnlyIfForcedOnceItsReplicasAreGone) {
-  Must(job(), {"up", "--shards", "1"});
+TEST_F(MovedFolder, SavesNothingMoreAndLosesNothingToAKill) {
+  Must(job(), {"up", "--shards", "1", "--spares", "2"});
   Must(job(), {"credentials", scratch() / "operator", "--operator"});
   Add(job(), 1);
-  auto nodes = Move([] {});
+  const fs::path place = RescueNotice(ReadJobFile(job())).place();
+  auto nodes = Move([&] { Add(job(), 1); });
   EXPECT_NE(Run(scratch() / "operator", {"mode", "async", "--timeout", "1"}).exit_code, 0);
-  for (const char* name : {"shard0-a", "shard0-b"}) nodes.at(name).Kill();
+  for (const char* name : {"shard0-a", "shard0-b", "shard0-c", "spare0", "spare1"})
+    EXPECT_TRUE(Eventually([&] { return exists(place / name); })) << name;
+  for (auto& [name, process] : nodes) process.Kill();
+  Must(moved(), {"up"});
+  EXPECT_EQ(Sum(moved()), 2);
+  EXPECT_FALSE(exists(place));
+}
+
+TEST_F(MovedFolder, GoesOnOnlyIfForcedWhenItsReplicasEndedBeforeTheirFiles) {
+  Must(job(), {"up", "--shards", "1"});
+  Add(job(), 1);
+  auto nodes = Move([] {}, {"shard0-a", "shard0-b"});
   for (const char* command : {"up", "down"}) {
     const Finished refused = Run(moved(), {command});
     EXPECT_NE(refused.exit_code, 0);
@@ -204,18 +221,19 @@ TEST_F(MovedFolder, DownFetchesTheSegmentsSnapshotsAndSlotsThatCameAfterTheCopy)
   Must(job(), {"up", "--shards", "1", "--spares", "2"});
   Must(job(), {"credentials", scratch() / "operator", "--operator"});
   Add(job(), 1);
-  auto nodes = Move([&] {
-    {
-      Worker worker = connect(job(), "ballast", 60s);
-      const Table table = worker.dense("ballast", 2'000'000);
-      const std::vector<float> ones(table.size, 1);
-      for (int i = 0; i < 5; ++i) worker.begin(60s).push({{table, {}, ones}}).wait(60s);
-    }
-    Must(job(), {"move", "shard0-a"});
-    Add(job(), 1);
-  });
+  auto nodes = Move(
+      [&] {
+        {
+          Worker worker = connect(job(), "ballast", 60s);
+          const Table table = worker.dense("ballast", 2'000'000);
+          const std::vector<float> ones(table.size, 1);
+          for (int i = 0; i < 5; ++i) worker.begin(60s).push({{table, {}, ones}}).wait(60s);
+        }
+        Must(job(), {"move", "shard0-a"});
+        Add(job(), 1);
+      },
+      {"shard0-b"});
   EXPECT_NE(Run(scratch() / "operator", {"mode", "async", "--timeout", "1"}).exit_code, 0);
-  nodes.at("shard0-b").Kill();
   EXPECT_THAT(Run(moved(), {"down"}).output, HasSubstr("Its data is kept"));
   for (auto& [name, process] : nodes) EXPECT_FALSE(process.Running()) << name;
   Must(moved(), {"up"});

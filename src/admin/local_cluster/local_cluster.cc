@@ -22,6 +22,7 @@
 #include "runtime/config/files.h"
 #include "runtime/config/founding.h"
 #include "runtime/config/home.h"
+#include "runtime/config/rescue_notice.h"
 #include "runtime/storage/file.h"
 
 namespace paceline {
@@ -71,7 +72,7 @@ std::string GiveUpDeadOriginal(const Job& job, bool is_allowed) {
 // Returns why data may be lost, or nothing.
 std::string EndLeftBehind(const Job& job, const DownOptions& options) {
   std::vector<Process> processes = LeftBehind(job);
-  if (processes.empty()) return GiveUpDeadOriginal(job, options.force);
+  if (processes.empty() && !HasRescuedFiles(job)) return GiveUpDeadOriginal(job, options.force);
   const bool in_memory = job.durability == Durability::kMemory;
   std::string loss;
   try {
@@ -85,6 +86,8 @@ std::string EndLeftBehind(const Job& job, const DownOptions& options) {
     }
   }
   StopProcesses(processes, SIGKILL);
+  RemoveMachineMarks(job);
+  RemoveRescuedFiles(job);
   return loss;
 }
 
@@ -115,7 +118,7 @@ LocalCluster LocalCluster::Create(const fs::path& folder, const ClusterShape& sh
   }
   const LocalCluster cluster = Open(folder, {.owned = false});
   CheckAgrees(shape, cluster.job_);
-  cluster.RequireNoneLeftBehind();
+  cluster.CatchUpAfterMove();
   {
     const FolderLock lock(cluster.path());
     Open(folder, {.owned = false}).ClaimFolder();
@@ -174,6 +177,8 @@ void LocalCluster::Up(Duration timeout) {
     const FolderLock lock(path());
     RequireInSight(job_);
     MarkThisMachine(job_);
+    if (!IsRunningFromItsFolder(job_) && Running(NodeKind::kServer).empty())
+      RescueNotice::Post(job_);
     SyncJobFiles(job_);
     EtcdStarter etcd(*this);
     for (const EtcdMemberSpec* member : etcd.Start(job_.etcd_members))
@@ -203,14 +208,16 @@ void LocalCluster::RequireDataIfFounded() const {
       path()));
 }
 
-void LocalCluster::RequireNoneLeftBehind() const {
+void LocalCluster::CatchUpAfterMove() const {
   if (!LeftBehind(job_).empty()) {
     throw InvalidArgument(
         fmt::format("{0} {1}. `paceline down --job {0}` fetches those from the job's old nodes and "
                     "stops them, and `paceline up` then starts it here",
                     path(), MovedWhileRunning(job_)));
   }
-  GiveUpDeadOriginal(job_, /*is_allowed=*/false);
+  const FolderLock lock(path());
+  if (HasRescuedFiles(job_)) RequireNoOtherMachine(job_);
+  EndLeftBehind(job_, {});
 }
 
 void LocalCluster::StartSupervisor() {
@@ -306,6 +313,7 @@ std::string LocalCluster::Down(const DownOptions& options) {
         path()));
   }
   RemoveMachineMarks(job_);
+  RescueNotice::Remove(job_);
   if (!lost_in_move.empty()) return lost_in_move;
   if (loss.empty()) remove(UnsavedMark(job_));
   return loss;

@@ -123,7 +123,8 @@ class LocalCluster {
   LocalCluster(Job job, LaunchOptions options);
   std::filesystem::path RunFile(std::string_view name, std::string_view extension) const;
   void RequireDataIfFounded() const;
-  void RequireNoneLeftBehind() const;
+  // Takes what the replicas of a moved job have rescued. Refuses if any run, or steps may be lost.
+  void CatchUpAfterMove() const;
   void Spawn(const LocalNode& node, Launch launch);
   // With the folder locked.
   void StartCompanion(std::string_view name, std::vector<std::string> arguments);

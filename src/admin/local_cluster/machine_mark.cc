@@ -18,6 +18,11 @@ constexpr std::string_view kExtension = ".machine-v1";
 
 fs::path RunFolder(const Job& job) { return job.file.parent_path() / "run"; }
 
+// Nobody but root can read it, so `mv` to another file system fails, names it and deletes nothing.
+fs::path MoveGuard(const Job& job) {
+  return job.file.parent_path() / "RUNNING-run-paceline-down-before-you-move-this";
+}
+
 // Where this is the same, locks show whether the job runs, also across containers.
 std::string ReachOfLocks(const Job& job) {
   const std::string folder = FolderIdentity(RunFolder(job));
@@ -59,12 +64,15 @@ void MarkThisMachine(const Job& job) {
   for (const fs::path& file : marks) {
     if (file != own) remove(file);
   }
+  if (!exists(MoveGuard(job))) WritePrivateFile(MoveGuard(job), "");
+  permissions(MoveGuard(job), fs::perms::none);
 }
 
 bool HasMachineMark(const Job& job) { return !MarksOf(job).empty(); }
 
 void RemoveMachineMarks(const Job& job) {
   for (const fs::path& file : MarksOf(job)) remove(file);
+  remove(MoveGuard(job));
 }
 
 }  // namespace paceline

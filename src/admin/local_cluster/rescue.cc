@@ -13,6 +13,7 @@
 #include "admin/process/poll.h"
 #include "core/base/wall_clock.h"
 #include "runtime/config/files.h"
+#include "runtime/config/rescue_notice.h"
 #include "runtime/storage/held_disk.h"
 
 namespace paceline {
@@ -45,6 +46,16 @@ std::optional<OpenFiles> OpenFilesIn(const fs::path& data_dir, const Process& pr
   return files;
 }
 
+// What the server has rescued by itself. None if it held no shard, and empty if it left nothing.
+std::optional<OpenFiles> RescuedFilesOf(const Job& job, const ServerSpec& server) {
+  OpenFiles files;
+  if (!HasRescuedFiles(job)) return files;
+  const fs::path folder = RescueNotice(job).place() / server.name;
+  if (!exists(folder)) return files;
+  for (const fs::path& file : fs::directory_iterator(folder)) files[file.filename()] = file;
+  return files.empty() ? std::nullopt : std::optional(files);
+}
+
 void MakeDraft(const fs::path& data_dir) {
   MakePrivateFolder(data_dir);
   remove_all(data_dir / kDraft);
@@ -75,13 +86,24 @@ void AdoptDraft(const fs::path& data_dir) {
 
 }  // namespace
 
+bool HasRescuedFiles(const Job& job) {
+  return RescueNotice::IsPosted(job) && exists(RescueNotice(job).place());
+}
+
+void RemoveRescuedFiles(const Job& job) {
+  if (!HasRescuedFiles(job)) return;
+  const fs::path place = RescueNotice(job).place();
+  RescueNotice::Remove(job);  // First, so that half of them are never taken for all.
+  remove_all(place);
+}
+
 void RescueDeletedFiles(const Job& job) {
   std::map<fs::path, OpenFiles> found;
   std::vector<std::string> lost;
   for (const ServerSpec& server : job.servers) {
     const fs::path data_dir = RelativeIfBelow(server.data_dir, job.file.parent_path());
     if (data_dir.is_absolute() || !exists(PidFile(job, server.name))) continue;
-    std::optional<OpenFiles> files = OpenFiles();
+    std::optional<OpenFiles> files = RescuedFilesOf(job, server);
     if (const std::optional<Process> process = FindLeftBehind(job, server.name)) {
       process->Signal(SIGSTOP);
       if (PollUntil([&] { return process->Paused(); }, 60s))

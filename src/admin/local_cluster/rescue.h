@@ -8,8 +8,13 @@
 
 namespace paceline {
 
-// Pauses the old replicas, and puts their files in place of the copies, which it sets aside. It may
-// be repeated. Throws Error if a saved step may be in none of those files, or it cannot write them.
+// Whether old replicas have written their deleted files out, beside the job's former folder.
+bool HasRescuedFiles(const Job& job);
+void RemoveRescuedFiles(const Job& job);
+
+// Pauses the old replicas, and puts their files in place of the copies, which it sets aside. Of a
+// replica that has ended, it takes those written out. It may be repeated. Throws Error if a saved
+// step may be in none of those files, or it cannot write them.
 void RescueDeletedFiles(const Job& job);
 // For a job without a log: pauses the old coordinators, and has the old replicas save in this
 // folder. It may be repeated. Throws Error if a step may be missing, and the old job then runs on.

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "core/protocol/replica/replica.h"
+#include "nodes/replica/self_rescue.h"
 #include "nodes/replica/threaded_host.h"
 #include "runtime/config/job.h"
 #include "runtime/config/save_report.h"
@@ -43,6 +44,7 @@ class Server {
   FolderDisk folder_;
   std::optional<ExitDisk> exit_disk_;
   std::optional<HeldDisk> held_disk_;
+  std::optional<SelfRescue> self_rescue_;
   std::optional<SaveReporter> save_reporter_;
   ThreadedHost host_;
   std::unique_ptr<Replica> replica_;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "nodes/replica/self_rescue.h"
 #include "runtime/config/files.h"
 #include "runtime/metrics/monitor.h"
 #include "runtime/net/network.h"
@@ -55,6 +56,7 @@ std::optional<uint32_t> Offer(const Job& job, const ServerSpec& spec) {
     for (const pb::Node& node : coordinators) network.Send(PeerOfNode(node.name()), offer);
   };
   const Monitor monitor(job, spec, network, [](Metrics&) { return Health{true, "standing by"}; });
+  const SelfRescue self_rescue(job, spec.name, /*disk=*/nullptr);
   network.Start({.on_message = on_message, .on_tick = on_tick});
   spdlog::info("standing by as a spare on {}", spec.ListenAddress());
   while (shard == kNoShard) {

@@ -4,9 +4,11 @@
 #include <fmt/core.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <system_error>
 #include <vector>
@@ -87,6 +89,22 @@ bool File::IsDeleted() const {
 void File::RequireNotDeleted() const {
   if (!IsDeleted()) return;
   throw Error(fmt::format("{} has been deleted, or moved to another file system", path_.string()));
+}
+
+bool File::MayHaveBeenRead() const {
+  struct stat status {};
+  struct statvfs system {};
+  if (fstat(descriptor_, &status) != 0 || fstatvfs(descriptor_, &system) != 0) Fail("inspect");
+  return status.st_atim.tv_sec != 0 || (system.f_flag & ST_NOATIME) != 0;
+}
+
+void File::ForgetReads() const {
+  const std::array<timespec, 2> accessed_and_changed{{{}, {.tv_nsec = UTIME_OMIT}}};
+  if (futimens(descriptor_, accessed_and_changed.data()) != 0) Fail("set the times of");
+}
+
+void File::CopyTo(const fs::path& path) const {
+  fs::copy_file(fmt::format("/proc/self/fd/{}", descriptor_), path);
 }
 
 void File::Publish(fs::path path) {

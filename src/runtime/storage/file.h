@@ -27,6 +27,12 @@ class File {
   bool IsDeleted() const;
   // A deleted file takes writes and syncs, but keeps nothing.
   void RequireNotDeleted() const;
+  // Whether anything has read it since ForgetReads, but with O_NOATIME. Always true on a file
+  // system that keeps no times of access.
+  bool MayHaveBeenRead() const;
+  void ForgetReads() const;
+  // Also if it has been deleted.
+  void CopyTo(const std::filesystem::path& path) const;
   // Syncs the data, then gives the file a name that survives a power cut.
   void Publish(std::filesystem::path path);
 

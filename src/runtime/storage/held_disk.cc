@@ -30,6 +30,7 @@ template <typename Work>
 void HeldDisk::Guard(const Work& work) {
   try {
     work();
+    if (has_ended_) throw Error("this replica's files have been moved to another file system");
   } catch (const std::exception&) {
     if (HasLostAFile()) AwaitRescue();
     throw;
@@ -122,6 +123,18 @@ void HeldDisk::Hold(const std::string& name) {
 bool HeldDisk::HasLostAFile() {
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(files_, [](const auto& file) { return file.second.IsDeleted(); });
+}
+
+bool HeldDisk::HoldsOnlyDeletedFiles() {
+  const std::scoped_lock lock(mutex_);
+  return files_.contains(kProof) &&
+         std::ranges::all_of(files_, [](const auto& file) { return file.second.IsDeleted(); });
+}
+
+void HeldDisk::EndInCopy(const fs::path& folder) {
+  has_ended_ = true;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, file] : files_) file.CopyTo(folder / name);
 }
 
 void HeldDisk::AwaitRescue() {

@@ -13,7 +13,7 @@ namespace paceline {
 
 // For a local cluster, whose folder `mv` may copy to another file system and then delete. Keeps
 // every file of a replica open, so that what it has acknowledged outlasts their names, and
-// `paceline down` can fetch it. See admin/local_cluster/rescue.h.
+// can be rescued. See admin/local_cluster/rescue.h.
 class HeldDisk final : public Disk {
  public:
   // A process that has this file open has all the others open too.
@@ -25,6 +25,10 @@ class HeldDisk final : public Disk {
   // A write that fails because the job's folder was deleted throws only after this call. It must
   // not return, and the process must not end.
   void StopWaiting() { stopped_ = true; }
+  // Whether it holds all of the replica's files, and all of them have been deleted.
+  bool HoldsOnlyDeletedFiles();
+  // Copies them. No later write succeeds, so the copy has all that is ever acknowledged.
+  void EndInCopy(const std::filesystem::path& folder);
 
   void Append(Version version, const Payload& record) override;
   void AppendAhead(Version version, const Payload& record) override;
@@ -48,6 +52,7 @@ class HeldDisk final : public Disk {
   const std::filesystem::path job_file_;
   const size_t most_files_;
   std::atomic<bool> stopped_ = false;
+  std::atomic<bool> has_ended_ = false;
   Log::Span held_segments_;
   std::mutex mutex_;  // For the rest.
   bool has_given_up_ = false;

@@ -1,0 +1,29 @@
+# Moving a running job
+
+**The problem.** `mv` to another file system copies a job's folder and then deletes it. Steps that are saved in between are only in the deleted
+files, which the replicas keep open. `down` on the new folder fetched them from `/proc`, but a kill before that freed them. It was the only known way
+to lose a saved step. [The bug's entry](bugs/kill_after_a_move_loses_steps.md) had concluded that no fix exists, because its script gave the nodes no
+moment between the deletion and the kill. That was the wrong question: it is better to make the move fail, and real kills come seconds later.
+
+**First guard: `mv` fails.** The folder holds a file of mode 0 until `down`. `mv` names it, exits with 1 and deletes nothing. Its name is the error
+message. It costs a complaint from `cp -r` and `tar` on a running job, whose copy is otherwise whole.
+
+**Second guard, for root: the replicas rescue themselves.** The plan was that a node runs `down`'s rescue. It cannot, since it does not know where the
+copy is. The copy can know where the node writes, though. So `up` leaves a notice with the name of a place beside the folder, and both read it.
+
+| question | options | choice |
+|---|---|---|
+| Who writes | The supervisor, which most jobs lack. A new companion, which must keep its own list of processes once the pid files are gone. Each server | Each server. It has the files open, and can end its acknowledgements before it copies, so no pause is needed |
+| Where | The old path, which races with `mv`'s deletion and with a new job there. The user's state folder, where gigabytes would lie unseen. Beside the old folder | Beside it: visible, and on the disk that is about to get the room back |
+| Which rescue belongs to which copy | The job's id, but then a restored backup would take a rescue from before its own training | A random name for each start of the job |
+| A move, or `rm -r`? | Always rescue, so deleted data comes back, and the deletion of a parent folder can fail. inotify, but a user has 128 instances and a job may have 192 servers. The notice's time of access | The time of access: only a copy reads the notice. Under `noatime` every deletion is rescued, which errs on the safe side |
+
+Rejected without a trial: a path longer than `PATH_MAX`, which stops root's GNU `mv` but also most other tools, and `chattr`, which containers may not use
+and which forbids a plain rename.
+
+A job in memory is left as it was. A kill of all its replicas loses its steps whether it was moved or not.
+
+**What remains.** As root, a kill between the deletion and the end of the copy, which begins within 20 ms. `up` then refuses, and says so.
+
+**Tests.** `kill_after_a_move_loses_steps.py` runs a real `mv` with and without root's rights, and a plain deletion. `MovedFolder.*` has spares, and
+replicas that get no moment.
