@@ -6,6 +6,7 @@ import os
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Literal
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -32,6 +33,9 @@ class Pass:
     With a seed as `shuffle`, the items come in that seed's order.
     With `drop_last`, the items that are left after the last whole batch are skipped.
     A pass can be the `batch_sampler` of a DataLoader that is given to steps().
+
+    paceline.torch refuses a pass that another run has begun or finished, unless `if_begun` says to
+    "continue" it, or to train all of it "again". Worker.steps has no runs, and always continues.
     """
 
     name: str
@@ -41,6 +45,11 @@ class Pass:
     fingerprint: str | bytes | None = field(default=None, kw_only=True)
     shuffle: int | None = field(default=None, kw_only=True)
     drop_last: bool = field(default=False, kw_only=True)
+    if_begun: Literal["continue", "again"] | None = field(default=None, kw_only=True)
+
+    def __post_init__(self) -> None:
+        if self.if_begun not in (None, "continue", "again"):
+            raise InvalidArgument(f"if_begun must be 'continue' or 'again', not {self.if_begun!r}")
 
     def __iter__(self) -> Iterator[list[int]]:
         raise InvalidArgument(

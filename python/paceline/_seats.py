@@ -14,7 +14,9 @@ def take(worker: Worker, barrier: str, number: int, **terms: object) -> None:
     _call(worker, {"barrier": barrier, "number": number, **terms}, None)
 
 
-def wait(worker: Worker, barrier: str, number: int, seconds: float, **terms: object) -> str | None:
+def wait(
+    worker: Worker, barrier: str, number: int, seconds: float | None, **terms: object
+) -> str | None:
     """Gives None once the seat is open, or after so long what it still waits for."""
     try:
         _call(worker, {"barrier": barrier, "number": number, "waits": True, **terms}, seconds)
