@@ -3,12 +3,33 @@
 import logging
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import NamedTuple
 
-from paceline._conditions import Atom
+from paceline._conditions import Atom, Condition, joined
 from paceline._errors import InvalidArgument
 from paceline.torch.model.mirror import Mirror
-from paceline.torch.state.records import LAST_EDIT, Records, new_mark
+from paceline.torch.model.pin import Pin
+from paceline.torch.state.records import ASSIGNMENTS, LAST_EDIT, Records, new_mark
 from paceline.torch.state.runs import Run
+
+
+class Changes(NamedTuple):
+    """What edits have made of the model at `pin`."""
+
+    atoms: list[Atom]
+    pin: Pin
+
+    def would_undo_assignment(self, records: Records) -> bool:
+        """Whether Worker.assign has since written any of the same values."""
+        condition = Condition(records.since, self.pin.version, watched=[ASSIGNMENTS])
+        if not self.atoms or not records.assign([], condition).conflict:
+            return False
+        places = {
+            table: it[0] if isinstance(it, tuple) else None
+            for table, it in joined(self.atoms[:-1]).items()
+        }
+        then, now = self.pin.read(places), records.observer.read(places, timeout=records.timeout)
+        return any(then[it].tobytes() != now[it].tobytes() for it in places)
 
 
 class StagedEdits:
@@ -17,8 +38,7 @@ class StagedEdits:
     def __init__(self, mirror: Mirror) -> None:
         self._mirror = mirror
         self.names: list[str] = []
-        self.changes: list[Atom] = []
-        self.version = 0
+        self.changes: Changes | None = None
 
     @contextmanager
     def editing(self, name: str) -> Iterator[None]:
@@ -30,16 +50,16 @@ class StagedEdits:
             with mirror.editing():
                 yield
             mirror.require_same_tensors()
-            self.changes, self.version = mirror.changes(), mirror.pin.version
+            self.changes = Changes(mirror.changes(), mirror.pin)
         except BaseException:
             mirror.show_newest(discard=True)
             raise
         self.names.append(name)
 
     def require_no_other_change(self) -> None:
-        if not self.names:
+        if self.changes is None:
             self._mirror.require_unchanged()
-        elif _bytes_of(self._mirror.changes()) != _bytes_of(self.changes):
+        elif _bytes_of(self._mirror.changes()) != _bytes_of(self.changes.atoms):
             raise InvalidArgument(
                 "the model has changed since this epoch's edit, which is committed at the epoch's "
                 "end. Make that change inside editing() too"
@@ -75,18 +95,18 @@ class Edits:
             is_late = is_late or records.get(LAST_EDIT) != records.get(LAST_EDIT, pin)
             if records.get(record) is not None:  # Last, since others go on once they have made it.
                 return []
-            if is_late:
+            if is_late or changes.would_undo_assignment(records):
                 raise _refusal_of_late_edit(name)
             marks = records.atoms(record, True) + records.atoms(LAST_EDIT, new_mark())
-            return [*changes, *marks, *([] if after is None else self._going_on(after))]
+            return [*changes.atoms, *marks, *([] if after is None else self._going_on(after))]
 
         with records.worker.paused(), mirror.editing():
             try:
                 yield is_done
                 mirror.require_same_tensors()
-                changes = [] if is_done else mirror.changes()
+                changes = Changes([] if is_done else mirror.changes(), pin)
                 names = [record, LAST_EDIT, *places]
-                conflict = records.change(names, plan, no_step_since=pin.version)
+                conflict = records.change(names, plan, [ASSIGNMENTS], no_step_since=pin.version)
                 if conflict and records.get(record) is None:
                     raise _refusal_of_late_edit(name)
             finally:
@@ -115,8 +135,9 @@ class Edits:
 def _refusal_of_late_edit(name: str) -> InvalidArgument:
     return InvalidArgument(
         f"the job has nothing of editing({name!r}), since other workers or an earlier launch have "
-        "gone on from here without it. Run it on every worker, under one name and between the same "
-        "two loops. To add an edit to a run that has passed its place, give a new run="
+        "changed the weights or gone on without it. Run it on every worker, under one name and "
+        "between the same two loops. To add an edit to a run that has passed its place, "
+        "give a new run="
     )
 
 

@@ -1,5 +1,6 @@
 """Notices reads of the model outside loops, where a restart would get later weights."""
 
+import copy
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from enum import Enum, auto
@@ -17,14 +18,14 @@ class _State(Enum):
 
 
 class Reads:
-    """`check` is given each version that the script is about to see, and whether in paused()."""
-
-    def __init__(self, mirror: Mirror, check: Callable[[Pin, bool], None]) -> None:
-        self._mirror, self._check = mirror, check
+    def __init__(self, mirror: Mirror) -> None:
+        self._mirror = mirror
+        # It may refuse each version that the script is about to see, and is told if that is paused.
+        self.check: Callable[[Pin, bool], None] = lambda *_: None
         self._state, self._pauses = _State.FREE, 0
         self._refusal: Error | None = None  # While it is barred.
         self._finish: Callable[[], None] | None = None  # What a loop has left to do.
-        self.unsaved: Error | None = None  # Why the job will not have what the model has.
+        self._is_unsaved = False  # The refusal is of a change that the job will not get.
         mirror.watcher = self
 
     @property
@@ -42,8 +43,9 @@ class Reads:
         self._state = _State.WATCHED
         self._mirror.drop_version()
 
-    def bar(self, refusal: Error) -> None:
-        self._state, self._refusal = _State.BARRED, refusal
+    def bar(self, refusal: Error, is_unsaved: bool = False) -> None:
+        """If it `is_unsaved`, an export, a checkpoint and close() raise too."""
+        self._state, self._refusal, self._is_unsaved = _State.BARRED, refusal, is_unsaved
         self._mirror.drop_version()
 
     def note_read(self) -> None:
@@ -73,6 +75,14 @@ class Reads:
             if self._is_trapping and not self._pauses:
                 self._mirror.drop_version()
 
+    def refresh(self) -> None:
+        with self.unwatched():
+            self._mirror.show_newest(discard=True)
+            if self._mirror.pin is not None:
+                self.after_read(self._mirror.pin)
+            if self._is_unsaved:
+                self._state, self._is_unsaved = _State.WATCHED, False
+
     @property
     def _is_trapping(self) -> bool:
         return self._state in (_State.WATCHED, _State.BARRED)
@@ -82,15 +92,18 @@ class Reads:
     def before_read(self) -> None:
         self.catch_up()
         if self._state is _State.BARRED and not self._pauses:
-            assert self._refusal is not None
-            raise type(self._refusal)(*self._refusal.args)
+            self._refuse()
 
     def after_read(self, pin: Pin) -> None:
         if self._state is not _State.FREE:
-            self._check(pin, self._pauses > 0)
+            self.check(pin, self._pauses > 0)
         if self._state is _State.WATCHED and not self._pauses:
             self._state = _State.READ
 
     def before_save(self) -> None:
-        if self.unsaved is not None:
-            raise type(self.unsaved)(*self.unsaved.args)
+        if self._is_unsaved:
+            self._refuse()
+
+    def _refuse(self) -> None:
+        assert self._refusal is not None
+        raise copy.copy(self._refusal)

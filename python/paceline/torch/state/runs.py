@@ -41,6 +41,16 @@ class Run:
         found = self._records.get(_record_of(self.name))
         return found is None or found["number"] == 0
 
+    def require_same(self, name: str, settings: dict[str, Any]) -> None:
+        """All launches and workers must bring the same settings to one name."""
+        first = self._records.put_once(self.scoped(f"settings of {name}"), settings)
+        if other := [key for key in first | settings if first.get(key) != settings.get(key)]:
+            raise InvalidArgument(
+                f"{name} began with {other[0]} {first.get(other[0])}, and this worker has "
+                f"{settings.get(other[0])}. To go on, launch it as it began, and change the rate "
+                "with `paceline lr`. For other settings, give a new name as Optimizer(..., run=)"
+            )
+
     # Turns.
 
     def begin(self, has_model: bool) -> None:

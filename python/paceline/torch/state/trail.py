@@ -1,24 +1,21 @@
 """How far one launch has come through its script."""
 
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import paceline
 from paceline._errors import Error, InvalidArgument
 from paceline.torch.state.declared import Declared
-from paceline.torch.state.epoch_loop import Terms
-from paceline.torch.state.epochs import Epochs
 from paceline.torch.state.reads import Reads
-from paceline.torch.state.verdicts import Verdict
 
 
 class Left(NamedTuple):
     """Epochs that the script has left. An error looks like a break, so the job has not heard."""
 
-    epochs: Epochs
-    terms: Terms
-    end: Verdict | Error  # What going on commits, or why the script cannot go on.
+    name: str
+    end: Callable[[], None] | Error  # What ends them in the job, or why the script cannot go on.
     may_resume: bool  # They were left amid a loop or a wait, so not for good.
     used: frozenset[str]  # The trail's, as that epoch began.
 
@@ -36,11 +33,8 @@ class Trail:
     left: Left | None = None
     reads: Reads | None = None  # Of its latest optimizer.
     has_read: bool = False  # What earlier Reads have seen since the last training.
+    has_looped: bool = False
     can_restart: bool = True  # False after batches with no name, at which a restart is refused.
-
-    @property
-    def has_looped(self) -> bool:
-        return bool(self.ended or self.left) or any(it.startswith("epochs") for it in self.used)
 
     def require_unused(self, label: str) -> None:
         if label in self.used:

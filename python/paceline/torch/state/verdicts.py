@@ -4,6 +4,7 @@ from typing import Any, Literal, NamedTuple
 
 from paceline._conditions import Atom
 from paceline._errors import InvalidArgument
+from paceline.torch.state.edits import Changes
 from paceline.torch.state.records import Entries, Records, new_mark
 
 
@@ -24,8 +25,7 @@ class Acts(NamedTuple):
 class Verdict(NamedTuple):
     acts: Acts
     entries: Entries
-    changes: list[Atom]  # Of its edits.
-    version: int  # Which they were made on.
+    changes: Changes | None = None  # Of its edits.
 
 
 def refusal(epoch: str, lost: str) -> InvalidArgument:
