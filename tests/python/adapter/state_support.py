@@ -48,16 +48,34 @@ def launch(job, model=None, name=None, **options):
         yield wrap(worker, model, **options)
 
 
-def items(name, batch=2):
-    return paceline.Pass(name, ROWS, batch, fingerprint="the items")
+def items(name, batch=2, **options):
+    return paceline.Pass(name, ROWS, batch, fingerprint="the items", **options)
 
 
 def share_of(rank, workers=2):
     return torch.arange(ROWS)[rank::workers].split(2)
 
 
-def train(model, optimizer, batches, crash_at=None):
-    for index, batch in enumerate(optimizer.steps(batches)):
+class Stateful:
+    """Batches that go on where they were."""
+
+    def __init__(self, batches):
+        self.batches, self.position = list(batches), 0
+
+    def __iter__(self):
+        while self.position < len(self.batches):
+            self.position += 1
+            yield self.batches[self.position - 1]
+
+    def state_dict(self):
+        return {"position": self.position}
+
+    def load_state_dict(self, state):
+        self.position = state["position"]
+
+
+def train(model, optimizer, batches, crash_at=None, **options):
+    for index, batch in enumerate(optimizer.steps(batches, **options)):
         if index == crash_at:
             optimizer.ticket and optimizer.ticket.wait()
             raise Crash

@@ -48,7 +48,8 @@ class Run:
             raise InvalidArgument(
                 f"{name} began with {other[0]} {first.get(other[0])}, and this worker has "
                 f"{settings.get(other[0])}. To go on, launch it as it began, and change the rate "
-                "with `paceline lr`. For other settings, give a new name as Optimizer(..., run=)"
+                "with `paceline lr`. For other settings, write Optimizer(..., run=NEW_NAME, "
+                "takes_over=True), and to go on in a pass also Pass(..., if_begun='continue')"
             )
 
     # Turns.
