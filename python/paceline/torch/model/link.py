@@ -8,7 +8,9 @@ import torch
 from torch import nn
 
 from paceline.torch.model.inventory import unwrap
+from paceline.torch.tables import jagged
 from paceline.torch.tables.intercept import uncompiled
+from paceline.torch.tables.table import table_of
 from paceline.torch.tables.written import end_watch
 
 _ATTRIBUTE = "_paceline_link"
@@ -110,6 +112,13 @@ class Link:
     def wrap(self, module: nn.Module, method: str, wrapper: Wrapper) -> None:
         around = vars(module)[method] = _Around(module, method, wrapper, vars(module).get(method))
         self._undo.append(around.remove)
+
+    def take_jagged_ids(self, model: nn.Module) -> None:
+        """Once its tables are taken over."""
+        for module in model.modules():
+            is_plain = jagged.has_plain_forward(module) and "forward" not in vars(module)
+            if is_plain and table_of(module) is not None:
+                self.wrap(module, "forward", jagged.forward)
 
     def end(self) -> None:
         if self._on_end is not None and not self.is_ended:

@@ -9,14 +9,15 @@ import threading
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import takewhile
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from paceline._packed import Keys, Packed
+from paceline._packed import Packed
+from paceline.torch.tables.cuts import Cut, Search
 from paceline.torch.tables.devices import arrays_on_host
 from paceline.torch.tables.lookups import Lookup
 
@@ -25,25 +26,9 @@ _ID_TYPES = frozenset(
 )
 
 
-class _Cut(NamedTuple):
-    """How ids are made from one of the inputs."""
-
-    source: int
-    part: tuple[slice, ...] = ()
-    modulus: int | None = None  # As for hashing into a table.
-    offsets: Keys | None = None  # One a column, as for fields that share a table.
-
-    def apply(self, array: NDArray[Any]) -> NDArray[Any]:
-        """Raises IndexError or ValueError if the input has another form."""
-        ids = array[self.part]
-        if self.modulus:
-            ids = ids.astype(np.int64) % self.modulus
-        return ids if self.offsets is None else ids.astype(np.int64) + self.offsets
-
-
 class Forecast:
     def __init__(self) -> None:
-        self._learnt: list[tuple[Lookup, list[_Cut]]] = []
+        self._learnt: list[tuple[Lookup, list[Cut]]] = []
         self._sources: list[int] = []  # The inputs that those use.
         self._inputs: list[Tensor] | None = None  # Of the call in progress.
         self._made: list[Lookup] = []
@@ -99,13 +84,12 @@ class Forecast:
         self._made, self._ready = [], {}
 
     def _learn(self, inputs: list[NDArray[Any]]) -> None:
-        self._learnt = []
-        with np.errstate(invalid="ignore"):
-            for lookup in self._made:
-                count, parts = lookup.rows.count, lookup.ids.split()
-                cuts = list(takewhile(bool, (_explain(keys, count, inputs) for keys in parts)))
-                if len(cuts) == len(parts):
-                    self._learnt.append((lookup, cuts))
+        self._learnt, search = [], Search(inputs)
+        for lookup in self._made:
+            parts = lookup.ids.split()
+            cuts = list(takewhile(bool, (search.cut_for(it, lookup.rows.count) for it in parts)))
+            if len(cuts) == len(parts):
+                self._learnt.append((lookup, cuts))
         self._sources = list({cut.source for _, cuts in self._learnt for cut in cuts})
 
 
@@ -125,38 +109,3 @@ def _tensors_in(value: Any) -> Iterator[Tensor]:
             yield from _tensors_in(each)
     elif hasattr(value, "__dataclass_fields__"):
         yield from _tensors_in([getattr(value, name, None) for name in value.__dataclass_fields__])
-
-
-def _explain(keys: Keys, count: int | None, inputs: list[NDArray[Any]]) -> Any:
-    """The cut that gives these keys of a table of `count` rows, or None."""
-    for cut in _candidates(keys, count, inputs) if len(keys) else ():
-        if np.array_equal(cut.apply(inputs[cut.source]).astype(np.int64).ravel(), keys):
-            return cut
-    return None
-
-
-def _candidates(keys: Keys, count: int | None, inputs: list[NDArray[Any]]) -> Iterator[_Cut]:
-    """The plainest first."""
-    large = [(at, each) for at, each in enumerate(inputs) if each.ndim and each.size >= len(keys)]
-    whole = [(at, each) for at, each in large if each.size == len(keys)]
-    for modulus in dict.fromkeys([None, count]):
-        yield from (_Cut(at, (), modulus) for at, _ in whole)
-        for at, array in large:
-            yield from (_Cut(at, index, modulus) for index in _slices(array, keys, modulus))
-    for at, array in whole:
-        yield _Cut(at, offsets=np.asarray(keys.reshape(array.shape)[0] - array[0].astype(np.int64)))
-
-
-def _slices(array: NDArray[Any], keys: Keys, modulus: int | None) -> Iterator[tuple[slice, ...]]:
-    """Those along one axis that begin and end as `keys` do."""
-    for axis, length in enumerate(array.shape):
-        width, rest = divmod(len(keys), array.size // length)
-        if rest or width == length:
-            continue
-        along = np.moveaxis(array, axis, -1)
-        corners = [(0,) * (array.ndim - 1), (-1,) * (array.ndim - 1)]
-        ends = np.array([along[corner] for corner in corners]).astype(np.int64)
-        firsts, lasts = ends % modulus if modulus else ends
-        fits = (firsts[: length - width + 1] == keys[0]) & (lasts[width - 1 :] == keys[-1])
-        for start in np.flatnonzero(fits).tolist():
-            yield (*[slice(None)] * axis, slice(start, start + width))

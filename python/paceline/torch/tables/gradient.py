@@ -1,6 +1,6 @@
 """The gradient of the rows that were looked up."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,12 +15,42 @@ from paceline.torch.tables.rows import Rows
 
 _NORMS = frozenset({"linalg_vector_norm", "norm"})
 _MOVES = frozenset({"cpu", "cuda", "float", "to"})
+_MANY_FLOATS = 2**26  # A quarter of what a read or a push may hold.
 
 
 class Part(NamedTuple):
     table: str
     keys: Keys  # They may repeat.
     values: Tensor  # A row for each.
+
+
+def are_many(floats: Iterable[int]) -> bool:
+    """The library merges repeated ids faster, but they would count towards its limit on a step."""
+    return sum(floats) > _MANY_FLOATS
+
+
+def parts_to_push(parts: Sequence[tuple[Part, float]]) -> list[tuple[Part, float]]:
+    """Each has a factor. If they are many, they are summed so that each key comes once."""
+    if not are_many(it.values.numel() for it, _ in parts):
+        return list(parts)
+    return [(it, 1.0) for it in _summed(parts, torch.float32).values()]
+
+
+def _summed(parts: Iterable[tuple[Part, float]], dtype: torch.dtype) -> dict[str, Part]:
+    """By table, with the keys in order."""
+    by_table: dict[str, list[tuple[Part, float]]] = {}
+    for part, factor in parts:
+        by_table.setdefault(part.table, []).append((part, factor))
+    sums = {}
+    for table, own in by_table.items():
+        distinct = np.unique(np.concatenate([it.keys for it, _ in own]))
+        first = own[0][0].values
+        total = first.new_zeros((len(distinct), first.shape[1]), dtype=dtype)
+        for part, factor in own:
+            places = moved_like(torch.from_numpy(distinct.searchsorted(part.keys)), total)
+            total.index_add_(0, places, part.values.to(total), alpha=factor)
+        sums[table] = Part(table, distinct, total)
+    return sums
 
 
 class RowGradient(Tensor):
@@ -96,17 +126,11 @@ class RowGradient(Tensor):
         raise _refusal(name)
 
     def _summed(self) -> list[Part]:
-        sums = []
-        for table, dim in self._rows.dims.items():
-            own = [it for it in self._parts if it.table == table]
-            keys = np.concatenate([np.empty(0, np.int64), *(it.keys for it in own)])
-            distinct, places = np.unique(keys, return_inverse=True)
-            total = torch.zeros(len(distinct), dim, dtype=self.dtype, device=self.device)
-            if own:
-                values = torch.cat([it.values for it in own])
-                total.index_add_(0, moved_like(torch.from_numpy(places), total), values)
-            sums.append(Part(table, distinct, total))
-        return sums
+        none = [
+            Part(table, np.empty(0, np.int64), torch.empty(0, dim, device=self.device))
+            for table, dim in self._rows.dims.items()
+        ]
+        return list(_summed(((it, 1.0) for it in none + self._parts), self.dtype).values())
 
     def _by_table(self, tensors: dict[str, Tensor]) -> Any:
         copies = {table: read_only(it) for table, it in tensors.items()}

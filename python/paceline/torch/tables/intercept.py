@@ -21,6 +21,7 @@ METADATA = frozenset(
     | {"is_leaf", "requires_grad", "requires_grad_", "retains_grad"}
     | {"__hash__", "_base", "_has_compatible_shallow_copy_type", "_is_view", "_version"}
 )
+CASTS = frozenset({"bfloat16", "cpu", "cuda", "double", "float", "half", "to"})
 
 
 def name_of(function: Any) -> str:

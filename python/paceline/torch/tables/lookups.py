@@ -11,7 +11,7 @@ from torch import Tensor
 from paceline._errors import InvalidArgument
 from paceline._packed import Packed
 from paceline.torch.tables.devices import Floats, Kind, arrays_on_host, moved_like, to_devices
-from paceline.torch.tables.gradient import Part
+from paceline.torch.tables.gradient import Part, are_many
 from paceline.torch.tables.intercept import plain, refuse_tracing, uncompiled
 from paceline.torch.tables.rows import Rows
 
@@ -59,24 +59,47 @@ class Lookup(NamedTuple):
 def pack_ids(tables: Sequence[str], ids: Sequence[Tensor]) -> Packed:
     refuse_tracing()
     for dtype in {each.dtype for each in ids}:
-        if dtype.is_floating_point or dtype.is_complex or dtype == torch.bool:
-            raise InvalidArgument(f"ids must be integers, not {dtype}")
+        require_integers(dtype)
     return Packed.of(tables, arrays_on_host(ids))
+
+
+def require_integers(dtype: torch.dtype) -> None:
+    if dtype.is_floating_point or dtype.is_complex or dtype == torch.bool:
+        raise InvalidArgument(f"ids must be integers, not {dtype}")
+
+
+def keys_to_read(lookups: Sequence[Lookup]) -> Packed:
+    """With each table once. If they are many, each key comes once too, in order."""
+    wanted = Packed.join([each.ids for each in lookups]).merged()
+    if not _are_many(lookups):
+        return wanted
+    return Packed.of(wanted.tables, [np.unique(keys) for keys in wanted.split()])
 
 
 def read_rows(lookups: Sequence[Lookup], read: Read) -> list[list[Tensor]]:
     """For each lookup, a matrix for each of its tables. It calls `read` once."""
-    wanted = Packed.join([each.ids for each in lookups])
-    found, used, matrices = read(wanted.merged()), dict.fromkeys(wanted.tables, 0), []
-    for table, count in zip(wanted.tables, wanted.counts, strict=True):
-        start = used[table]
-        used[table] = end = start + count
-        matrices.append(torch.from_numpy(found[table][start:end]))
+    found, matrices = read(asked := keys_to_read(lookups)), []
+    distinct = asked.by_table() if _are_many(lookups) else None
+    used = dict.fromkeys(asked.tables, 0)
+    for lookup in lookups:
+        for table, keys in zip(lookup.ids.tables, lookup.ids.split(), strict=True):
+            start = used[table]
+            used[table] = end = start + len(keys)
+            places = slice(start, end) if distinct is None else distinct[table].searchsorted(keys)
+            matrices.append(torch.from_numpy(found[table][places]))
     with plain():
         kinds: list[Kind] = [
             (it.weight.device, it.weight.dtype) for it in lookups for _ in it.ids.tables
         ]
         return _tracked(lookups, _by_lookup(lookups, to_devices(matrices, kinds)))
+
+
+def _are_many(lookups: Sequence[Lookup]) -> bool:
+    return are_many(
+        it.rows.dims[table] * count
+        for it in lookups
+        for table, count in zip(it.ids.tables, it.ids.counts, strict=True)
+    )
 
 
 def _by_lookup(lookups: Sequence[Lookup], matrices: Sequence[Any]) -> list[list[Any]]:

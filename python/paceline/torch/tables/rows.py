@@ -177,8 +177,10 @@ class Rows:
     def require_outside_step(self) -> None:
         if self.is_in_step:
             raise InvalidArgument(
-                f"within a batch, and between those of one step, {self} can only be looked up. For "
-                "a penalty on all rows or a tied output layer, keep the table dense with "
+                f"within a batch, and between those of one step, {self} can only be looked up: by "
+                "its module, embedding(), embedding_bag(), weight[ids] or index_select(0, ids). "
+                "Write a slice or one id as a tensor of ids, and give jagged ids to the module. "
+                "For a penalty on all rows or a tied output layer, keep the table dense with "
                 "convert(model, exclude=[...]). To read or copy it, do so after the step, or in "
                 "`with optimizer.paused():`"
             )
