@@ -4,6 +4,7 @@ import copy
 import inspect
 import pickle
 import signal
+import subprocess
 import sys
 import threading
 
@@ -11,6 +12,7 @@ import pytest
 import torch
 from tables_support import IDS, assert_alike, loop, sgd, tower, train
 from torch import nn
+from torch.utils.flop_counter import FlopCounterMode
 
 import paceline
 import paceline.torch as pt
@@ -253,9 +255,10 @@ class Signaller:
 
 
 def test_a_signals_handler_saves_a_whole_model_wherever_the_loop_is(worker):
-    model, saved = pt.convert(tower()), []
+    model, saved = tower(), []
     for weight in model.parameters():
         nn.init.ones_(weight)
+    pt.convert(model)
 
     def save(*_):
         saved.append(pickle.loads(pickle.dumps(model.state_dict())))
@@ -319,7 +322,7 @@ def test_a_tensor_cannot_take_the_memory_that_a_table_lacks(worker):
     pt.Optimizer(sgd(model), model, worker)
     other = torch.zeros(4, 2)
     for table in model.weight, pt.EmbeddingCollection({"a": 2}).weight:
-        with pytest.raises(ValueError, match=r"weight\.detach\(\)"):
+        with pytest.raises(RuntimeError, match="incompatible tensor type"):
             other.data = table
     other.data = model.weight.detach()
     assert other.equal(model(torch.arange(4)))
@@ -334,3 +337,64 @@ def test_a_step_that_is_given_back_waits_for_nothing(worker, monkeypatch):
     monkeypatch.delattr(paceline.Observer, "_snapshot_of_worker")
     batches.close()
     assert loss.requires_grad
+
+
+_WITH_PYTORCH_AS_IT_WAS = """
+import sys
+import torch
+
+def kernels():
+    names = torch._C._dispatch_get_all_op_names()
+    return {it: torch._C._dispatch_dump(it) for it in names if it.startswith("aten::")}
+
+def functions():
+    owners = torch, torch._utils, torch.Tensor, type(torch.autograd.Variable), torch.nn.functional
+    return {(it.__name__, name): id(own) for it in owners for name, own in vars(it).items()}
+
+import torch._dynamo, torch.export._trace  # They add to PyTorch themselves.
+before = kernels(), functions()
+
+import paceline, paceline.torch as pt
+
+model = pt.convert(torch.nn.Sequential(torch.nn.Embedding(4, 2), torch.nn.Linear(2, 1)))
+with paceline.connect(sys.argv[1]) as worker:
+    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker)
+    for ids in optimizer.steps([torch.arange(4)]):
+        model(ids).sum().backward()
+        optimizer.step()
+        torch.tensor(model[1].bias)
+for then, now in zip(before, (kernels(), functions())):
+    assert not (changed := [it for it in then if then[it] != now[it]]), changed
+"""
+
+
+def test_the_adapter_replaces_no_kernel_or_function_of_a_tensor(job):
+    subprocess.run([sys.executable, "-c", _WITH_PYTORCH_AS_IT_WAS, job], check=True, timeout=300)
+
+
+def test_a_function_of_ones_own_gets_the_new_weights_and_gives_them_a_gradient(worker):
+    class Square(torch.autograd.Function):
+        @staticmethod
+        def forward(context, weight):
+            context.save_for_backward(weight)
+            return weight.square()
+
+        @staticmethod
+        def backward(context, gradient):
+            return 2 * gradient * context.saved_tensors[0]
+
+    def script(model, optimizer):
+        for _ in loop(optimizer, range(3)):
+            optimizer.zero_grad()
+            Square.apply(model.weight).sum().backward()
+            optimizer.step()
+
+    assert_alike(worker, nn.Linear(2, 2), script)
+
+
+def test_operators_may_be_counted_around_a_whole_loop(worker):
+    def script(model, optimizer):
+        with FlopCounterMode(display=False):
+            train(model, optimizer)
+
+    assert_alike(worker, nn.Sequential(nn.Embedding(4, 2), nn.BatchNorm1d(2)), script)

@@ -11,6 +11,7 @@ from paceline._errors import InvalidArgument
 from paceline.torch.model.inventory import Inventory
 from paceline.torch.tables.devices import Floats, differing, to_host, typed_like
 from paceline.torch.tables.intercept import outside_modes, plain
+from paceline.torch.tables.tripwire import untripped
 
 
 class Dense:
@@ -69,7 +70,7 @@ class Dense:
 
     def changed(self, names: Collection[str]) -> list[str]:
         known = [name for name in names if name in self.as_read]
-        with plain():
+        with plain(), untripped():
             places = differing(self.tensors(known), [self.as_read[name] for name in known])
         return [known[at] for at in places]
 

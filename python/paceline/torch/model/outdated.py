@@ -11,8 +11,10 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from paceline.torch.tables.intercept import METADATA, name_of, plain, uncompiled
-from paceline.torch.tables.tripwire import arm, disarm, is_conj
+from paceline.torch.tables.intercept import CASTS, METADATA, name_of, plain, uncompiled
+from paceline.torch.tables.tripwire import arm, disarm
+
+_NEEDING_NO_VALUES = METADATA | {"register_hook", "register_post_accumulate_grad_hook", "stride"}
 
 
 class Outdated:
@@ -47,7 +49,7 @@ class Outdated:
     def _trap(self, kind: type[Tensor]) -> type[Tensor]:
         @uncompiled
         def intercept(trap: type, function: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
-            if name_of(function) not in METADATA:
+            if _needs_values(function, args, kwargs or {}):
                 self._update()
                 if not self._is_set:
                     return function(*args, **kwargs or {})
@@ -61,14 +63,21 @@ class Outdated:
 
             return call
 
-        def when_tripped(tensor: Tensor, _: str) -> Tensor:
-            self._update()
-            return tensor
-
         # These two would make a tensor of the trap's class.
         copying = {method: after_update(method) for method in ("__deepcopy__", "__reduce_ex__")}
-        uses = {"__torch_function__": classmethod(intercept), "_values_when_tripped": when_tripped}
-        return type(kind.__name__, (kind,), {**uses, **copying, "is_conj": is_conj})
+        uses = {"__torch_function__": classmethod(intercept), "_tripped": lambda _: self._update()}
+        return type(kind.__name__, (kind,), uses | copying)
+
+
+def _needs_values(function: Any, args: Any, kwargs: Any) -> bool:
+    """model.to() casts each weight and assigns the result, which may change nothing."""
+    name = name_of(function)
+    if name in CASTS and args:
+        with plain():
+            empty = torch.empty(0, dtype=args[0].dtype, device=args[0].device)
+            return "memory_format" in kwargs or function(empty, *args[1:], **kwargs) is not empty
+    is_own_data = name == "data" and len(args) == 2 and args[0] is args[1]
+    return name not in _NEEDING_NO_VALUES and not is_own_data
 
 
 def have_aliases(tensors: Sequence[Tensor]) -> bool:

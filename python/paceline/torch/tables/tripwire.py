@@ -1,20 +1,15 @@
 """Catches the uses of a tensor that never call __torch_function__, as torch.tensor() does not.
 
-They still go through PyTorch's dispatcher, so a tensor whose values are elsewhere carries the key
-of a lazy conjugation. Operators either have a kernel for that key, or first clone such a tensor,
-and clone has one. Those kernels are replaced here. For a complex tensor they only pass the call on.
+They still go through PyTorch's dispatcher. So an armed tensor carries a dispatch key that PyTorch
+keeps free for other libraries, and gives to no tensor of its own. No kernel is replaced, and an
+operator comes here only if it is given such a tensor.
 
-A real number is its own conjugate. So the key changes no value where it escapes the kernels, as it
-does if another thread is already inside an operator.
-
-An armed tensor's class has `_values_when_tripped(operator)`, which gives the tensor to use.
+An armed tensor's class has `_tripped()`, which disarms it or raises.
 """
 
-import warnings
-import weakref
-from contextlib import suppress
-from functools import cache, partial
-from typing import Any
+from contextlib import AbstractContextManager
+from functools import cache
+from typing import Any, cast
 
 import torch
 from torch import Tensor
@@ -22,144 +17,75 @@ from torch import Tensor
 from paceline.torch.tables.intercept import outside_modes, substitute, uncompiled
 
 _C: Any = torch._C
-_AFTER = _C._dispatch_keyset_full_after(_C.DispatchKey.Conjugate)
-# The compiler needs a result of detach that no Python code has had, so that kernel stays.
-# Its result carries the key too, and is known by its storage, which lists the armed tensors.
-_KEPT, _ARMED = "aten::detach", "_paceline_armed"
+_KEY = "DeferredInit"
+_KEYS = _C.DispatchKeySet(_C._parse_dispatch_key(_KEY))
+_DEVICES = "cpu", "cuda", "mps", "xpu"  # Elsewhere `tensor.data =` cannot change the keys.
 
 
 def arm(tensor: Tensor) -> None:
-    _install()
-    with _C.DisableTorchFunction():
-        if tensor.is_complex():
-            return
-        vars(tensor.untyped_storage()).setdefault(_ARMED, {})[id(tensor)] = weakref.ref(tensor)
-    _set_key(tensor)
+    _change_keys(tensor, is_armed=True)
 
 
 def disarm(tensor: Tensor) -> None:
-    with _C.DisableTorchFunction():
-        if not tensor.is_complex():
-            _C._set_conj(tensor, False)
-            vars(tensor.untyped_storage()).get(_ARMED, {}).pop(id(tensor), None)
+    _change_keys(tensor, is_armed=False)
 
 
-def is_conj(_: Tensor) -> bool:
-    """For the classes of armed tensors. The compiler would try to give the key to its own."""
-    return False
+def untripped() -> AbstractContextManager[None]:
+    """In this context, operators take armed tensors as they are."""
+    return cast(AbstractContextManager[None], _C._ExcludeDispatchKeyGuard(_KEYS))
 
 
-def _set_key(tensor: Tensor) -> None:
-    with suppress(RuntimeError):  # PyTorch sets it, and then objects to a real type.
-        _C._set_conj(tensor, True)
+def _change_keys(tensor: Tensor, is_armed: bool) -> None:
+    """`tensor.data = other` takes the keys of the other, and leaves autograd's state alone."""
+    with _C.DisableTorchFunction(), _C._DisableTorchDispatch(), untripped():
+        if tensor.device.type not in _DEVICES:
+            return
+        blanks = _blanks(tensor.device, tensor.dtype)
+        # One that is sparse, say, or was made in inference mode, has keys that must stay.
+        if _C._dispatch_keys(tensor) == _C._dispatch_keys(blanks[not is_armed]):
+            with outside_modes():
+                other: Any = blanks[is_armed].data
+                tensor.data = other.set_(tensor.data)
+
+
+class _Keyed(Tensor):
+    """Only a subclass with this method can be given further keys."""
+
+    @classmethod
+    def __torch_dispatch__(cls, *_: Any) -> Any:
+        return NotImplemented
 
 
 @cache
-def watch_sharing() -> Any:
-    """Catches `tensor.data = source`. The kernel lasts as long as the result."""
-    library: Any = torch.library.Library("aten", "IMPL")  # type: ignore[no-untyped-call]
-    for key in "AutogradCPU", "AutogradCUDA", "AutogradMPS", "AutogradXPU":
-        library.impl("_has_compatible_shallow_copy_type", _before_sharing, key)
-    return library
-
-
-@cache
-def _install() -> Any:
-    """The kernels last as long as the result."""
-    library: Any = torch.library.Library("aten", "IMPL")  # type: ignore[no-untyped-call]
-    names = [it for it in _C._dispatch_get_all_op_names() if it.startswith("aten::")]
-    with warnings.catch_warnings():
-        warnings.simplefilter("ignore")  # That they replace others.
-        for name in names:
-            if name != _KEPT and _C._dispatch_has_kernel_for_dispatch_key(name, "Conjugate"):
-                packet, _, overload = name.removeprefix("aten::").partition(".")
-                operator = getattr(getattr(torch.ops.aten, packet), overload or "default")
-                library.impl(operator, partial(_kernel, operator), "Conjugate", with_keyset=True)
-    watch_sharing()
-    type(torch.autograd.Variable).__call__ = _make_variable  # type: ignore[method-assign, assignment]
-    utils: Any = torch._utils
-    utils.get_tensor_metadata = partial(_metadata_to_save, utils.get_tensor_metadata)
-    return library
-
-
-def _wants_values() -> bool:
-    """The adapter's own calls, and a backward pass, are meant for what the tensor holds."""
-    return bool(_C._is_torch_function_enabled() and _C._current_graph_task_id() == -1)
-
-
-def _is_armed(value: object) -> bool:
-    return hasattr(type(value), "_values_when_tripped")
-
-
-@uncompiled
-def _make_variable(kind: type, *args: Any, **kwargs: Any) -> Any:
-    """Variable(tensor) calls only detach."""
-    args, kwargs = substitute((args, kwargs), lambda it: it.detach() if _is_armed(it) else it)
-    return type.__call__(kind, *args, **kwargs)
-
-
-def _metadata_to_save(get: Any, tensor: Tensor) -> dict[str, bool]:
-    """PyTorch could not load a real tensor that was saved with the key."""
-    return {name: it for name, it in get(tensor).items() if name != "conj" or tensor.is_complex()}
-
-
-@uncompiled
-def _before_sharing(tensor: Tensor, source: Tensor) -> Any:
-    """`tensor.data = source` would copy the key. It calls only this operator, above that key."""
-    if hasattr(type(source), "refuse_sharing"):
-        source.refuse_sharing()  # type: ignore[attr-defined]
-    if _wants_values() and _is_armed(source):
-        _values_of(source, "data")
-    with _C.DisableTorchFunction():
-        return torch.ops.aten._has_compatible_shallow_copy_type.default.decompose(tensor, source)
-
-
-@uncompiled
-def _kernel(operator: Any, keys: Any, *args: Any, **kwargs: Any) -> Any:
-    wants_values, lowered = _wants_values(), []
-
-    def prepare(tensor: Tensor) -> Tensor:
-        if (owner := _owner_of(tensor)) is None:
-            return tensor
-        name = "detach" if owner is not tensor else operator.overloadpacket.__name__
-        values = _values_of(owner, name) if wants_values else owner
-        if _owner_of(values) is None:
-            return values
-        _C._set_conj(tensor, False)
-        lowered.append((tensor, owner))
-        return tensor
-
-    try:
-        args, kwargs = substitute((args, kwargs), prepare)
-        with _C.DisableTorchFunction():
-            return operator.redispatch(keys & _AFTER, *args, **kwargs)
-    finally:
-        for tensor, owner in lowered:
-            if _is_armed(owner):
-                _set_key(tensor)
-
-
-def _values_of(owner: Any, operator: str) -> Any:
-    fetch = getattr(owner, "_values_when_tripped", None)  # Another thread may have been first.
+def _blanks(device: torch.device, dtype: torch.dtype) -> dict[bool, Tensor]:
+    """Empty tensors, with the key and without."""
+    _library()
     with outside_modes():
-        return fetch(operator) if fetch else owner
+        blanks = {it: torch.empty(0, device=device, dtype=dtype) for it in (False, True)}
+        blanks[True].data = Tensor._make_wrapper_subclass(
+            _Keyed, (0,), device=device, dtype=dtype, _extra_dispatch_keys=_KEYS
+        )
+    return blanks
 
 
-def _owner_of(tensor: Tensor) -> Tensor | None:
-    """The armed tensor that it is, or was detached from. It loses a key that has outlived that."""
-    with _C.DisableTorchFunction():
-        if not Tensor.is_conj(tensor) or tensor.is_complex():
-            return None
-        if _is_armed(tensor):
-            return tensor
-        if _C._functorch.is_functorch_wrapped_tensor(tensor) or not _C._has_storage(tensor):
-            return None
-        for reference in list(vars(tensor.untyped_storage()).get(_ARMED, {}).values()):
-            if _is_armed(owner := reference()) and _place_of(owner) == _place_of(tensor):
-                return owner  # type: ignore[no-any-return]
-    _C._set_conj(tensor, False)
-    return None
+@cache
+def _library() -> Any:
+    """The key has its meaning for as long as the result lasts."""
+    library: Any = torch.library.Library("_", "IMPL")  # type: ignore[no-untyped-call]
+    library.fallback(_on_use, _KEY)
+    return library
 
 
-def _place_of(tensor: Tensor) -> object:
-    return tensor.storage_offset(), tensor.shape, tensor.stride()
+@uncompiled
+def _on_use(operator: Any, *args: Any, **kwargs: Any) -> Any:
+    # The adapter's own calls, and a backward pass, are meant for what the tensor holds.
+    if _C._is_torch_function_enabled() and _C._current_graph_task_id() == -1:
+        substitute((args, kwargs), _trip)
+    with _C.DisableTorchFunction(), untripped():
+        return operator(*args, **kwargs)
+
+
+def _trip(tensor: Tensor) -> None:
+    if tripped := getattr(tensor, "_tripped", None):
+        with outside_modes():
+            tripped()
