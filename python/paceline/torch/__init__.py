@@ -7,11 +7,13 @@ from paceline.torch.serving.following import Follower, follow
 from paceline.torch.serving.scoring import Scorer, attach
 from paceline.torch.shampoo import KLShampoo, Shampoo
 from paceline.torch.tables import programs as _programs
+from paceline.torch.tables import warm_start as _warm_start
 from paceline.torch.tables.collections import EmbeddingBagCollection, EmbeddingCollection
 from paceline.torch.tables.convert import convert
 
 old_pickles.register()
 _programs.register()
+_warm_start.register()
 
 __all__ = [
     "EmbeddingBagCollection",

@@ -16,7 +16,7 @@ def test_no_version_has_part_of_a_large_load(job, worker):
     for table in model:
         nn.init.zeros_(table.weight)
     names = [name for name, _ in model.named_parameters()]
-    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker)
+    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker, run="load")
 
     def load():
         with optimizer.editing("load"):

@@ -8,6 +8,7 @@ from contextlib import suppress
 from functools import partial
 
 import pytest
+import state_support
 import torch
 from state_support import (
     ROWS,
@@ -28,17 +29,15 @@ from torch import nn
 import paceline
 import paceline.torch as pt
 from paceline._kept import Kept
-from paceline.torch.loop.named_schedule import NamedSchedule
+from paceline.torch.loop.schedule import Schedule
 from paceline.torch.model.declare import Declarer
 from paceline.torch.model.inventory import Converted
 from paceline.torch.model.layout import Layout
 from paceline.torch.model.mirror import Mirror
-from paceline.torch.state.meeting import Meeting
 from paceline.torch.state.start import Start
 
 
 def loaded(first):
-    """Its load is known, since it comes after convert()."""
     model = pt.convert(Tally())
     model.load_state_dict(Tally(first).state_dict())
     return model
@@ -86,17 +85,20 @@ LAUNCHES = {
 
 @pytest.mark.parametrize(("first", "then", "second", "expected"), LAUNCHES.values(), ids=LAUNCHES)
 def test_a_second_launch(job, first, then, second, expected):
-    with launch(job, first[0](), **first[1]) as (model, optimizer):
+    with launch(job, first[0](), run="a", **first[1]) as (model, optimizer):
         if then == "edit":
             with optimizer.editing("the first row"):
                 model.rows.weight.data[0] = 9
         train(model, optimizer, [[0]], crash_at=None if then == "step" else 0)
     if isinstance(expected, str):
-        with pytest.raises(ValueError, match=expected), launch(job, second[0](), **second[1]):
+        with (
+            pytest.raises(ValueError, match=expected),
+            launch(job, second[0](), run="a", **second[1]),
+        ):
             pass
         expected = 1
     else:
-        with launch(job, second[0](), **second[1]) as (model, _):
+        with launch(job, second[0](), run="a", **second[1]) as (model, _):
             assert rows_of(model)[1:] + model.mark.tolist() == [expected] * (ROWS + 3)
     assert in_job(job)[1:] + in_job(job, "mark") == [expected] * (ROWS + 3)
 
@@ -203,7 +205,7 @@ def test_a_rank_that_a_rollback_ends_leaves_no_weights(job, tmp_path, monkeypatc
     [
         (Mirror, "__init__"),
         (Mirror, "blaming_rollback"),
-        (NamedSchedule, "_read"),
+        (Schedule, "_before_run"),
         (Mirror, "begin"),
         (paceline.Step, "read"),
     ],
@@ -212,9 +214,10 @@ def test_a_rollback_past_the_start_is_named_wherever_it_lands(
     worker, tmp_path, monkeypatch, owner, method
 ):
     def script():
-        model, optimizer = wrap(worker, schedule="january")
-        scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
-        for batch in optimizer.steps(items("day"), scheduler=scheduler):
+        inner = torch.optim.SGD((model := pt.convert(Tally())).parameters(), 1)
+        scheduler = torch.optim.lr_scheduler.ExponentialLR(inner, 0.5)
+        optimizer = pt.Optimizer(inner, model, worker, run="january", scheduler=scheduler)
+        for batch in optimizer.steps(items("day")):
             model(batch)
 
     paceline.checkpoint(tmp_path / "empty", worker.job)
@@ -264,7 +267,7 @@ def test_a_large_table_goes_in_pieces_also_when_it_is_replaced(job, monkeypatch)
 @pytest.mark.parametrize("goes_on_with", ["a step", "an edit"])
 def test_no_rank_uses_weights_that_are_half_replaced(job, monkeypatch, goes_on_with):
     is_half, atoms_of = threading.Event(), Layout.atoms_of
-    owner, wait = (Start, "require_own") if goes_on_with == "a step" else (Meeting, "await_others")
+    owner, wait = Start, "require_own"
     looks, waiting = [], getattr(owner, wait)
 
     def slowly(layout, table):
@@ -278,16 +281,16 @@ def test_no_rank_uses_weights_that_are_half_replaced(job, monkeypatch, goes_on_w
                 model.rows.weight.data[0] += model.mark[0]
             return
         for batch in optimizer.steps([[0]] if optimizer.worker.name == "w1" else []):
-            (model(batch) * model.mark[0]).backward()
+            optimizer.backward(model(batch) * model.mark[0], 1)
             optimizer.step()
 
     def relaunch():
-        with launch(job, Tally(3), "w0", rank=0) as made:
+        with launch(job, Tally(3), "w0", rank=0, run="a") as made:
             go_on(*made)
 
-    with launch(job, Tally(1), rank=0):
+    with launch(job, Tally(1), rank=0, run="a"):
         pass
-    with launch(job, name="w1", rank=1) as made:
+    with launch(job, name="w1", rank=1, run="a") as made:
         monkeypatch.setattr(Layout, "atoms_of", slowly)
         monkeypatch.setattr(owner, wait, lambda *given: (looks.append(given), waiting(*given)))
         in_threads(relaunch, lambda: is_half.wait(120) and go_on(*made))
@@ -371,6 +374,7 @@ def test_a_load_into_a_new_layer_alone_is_taken_and_may_restart(job, make):
 
 
 def test_a_second_optimizer_may_follow_a_load_in_an_edit_but_not_one_that_is_lost(worker):
+    wrap = partial(state_support.wrap, run="a")
     model, optimizer = wrap(worker, loaded(1))
     train(model, optimizer, [[0]])
     with optimizer.editing("the best"):
@@ -444,7 +448,7 @@ def test_the_rank_is_the_environments_by_default(job, monkeypatch):
 
 def test_a_warm_start_in_an_edit_counts_once_through_a_crash_before_the_first_step(job):
     for first, crash_at in (8, 0), (4, None):
-        with launch(job, Tally(first), rank=0) as (model, optimizer):
+        with launch(job, Tally(first), rank=0, run="a") as (model, optimizer):
             with optimizer.editing("shrink"):
                 halve(model)
             train(model, optimizer, items("day"), crash_at)

@@ -25,7 +25,7 @@ class Declarer:
     """Only a table that is new takes the model's values."""
 
     def __init__(self, inventory: Inventory) -> None:
-        self.inventory = inventory
+        self.inventory, self._sparse = inventory, inventory.sparse()
 
     def declare(self, worker: paceline.Worker, rule_of: RuleOf, options: Mapping[str, Any]) -> None:
         inventory, stored = self.inventory, worker.tables()
@@ -40,7 +40,7 @@ class Declarer:
         for name, slot in inventory.buffers.items():
             is_mean = inventory.merges[name] != "sum"
             dense(name, slot.get(), optimizer=paceline.Mean() if is_mean else None)
-        for name, (weight, conversion) in inventory.sparse().items():
+        for name, (weight, conversion) in self._sparse.items():
             if rule := conversion.optimizer or rule_of(name, weight, stored.get(name)):
                 rows = self._rows_of(name)
                 worker.sparse(
@@ -96,7 +96,7 @@ class Declarer:
         """None if the model has a row for every id."""
         if converted := self.inventory.converted.get(name):
             return None if converted.is_uploaded else converted.table(name).rows
-        weight, _ = self.inventory.sparse()[name]
+        weight, _ = self._sparse[name]
         assert isinstance(weight, Table)
         return weight.rows
 
