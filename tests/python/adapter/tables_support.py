@@ -11,6 +11,7 @@ from torch.testing import assert_close
 import paceline.torch as pt
 
 IDS = torch.tensor([0, 1, 1, 3])
+EDITS = {"run": "edits", "resume": False}  # For a script that reads and edits between its loops.
 
 
 def sgd(model, lr=0.1, **options):
@@ -42,10 +43,14 @@ def paused(optimizer):
     return optimizer.paused() if is_ours(optimizer) else contextlib.nullcontext()
 
 
+def backward(optimizer, loss, examples=1):
+    return optimizer.backward(loss, examples) if is_ours(optimizer) else loss.backward()
+
+
 def train(model, optimizer, steps=3, ids=IDS):
     for _ in loop(optimizer, range(steps)):
         optimizer.zero_grad()
-        model(ids).square().mean().backward()
+        backward(optimizer, model(ids).square().mean(), len(ids))
         optimizer.step()
 
 
@@ -53,7 +58,8 @@ def assert_alike(worker, model, script=train, make_optimizer=sgd, options=None, 
     """Runs script(model, optimizer) in PyTorch and on the job, and compares results and weights."""
     theirs, ours = model, pt.convert(copy.deepcopy(model), **conversion)
     expected = script(theirs, make_optimizer(theirs))
-    actual = script(ours, pt.Optimizer(make_optimizer(ours), ours, worker, **options or {}))
+    options = EDITS | (options or {})
+    actual = script(ours, pt.Optimizer(make_optimizer(ours), ours, worker, **options))
     assert_close(actual, expected, atol=1e-5, rtol=1e-5)
     assert_close(ours.state_dict(), theirs.state_dict(), atol=1e-5, rtol=1e-5)
     pt.attach(ours, worker.job)  # The job has it all, too.

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import torch
 from safetensors.torch import load_file
-from tables_support import IDS, editing, in_threads, loop, sgd, tower, train
+from tables_support import EDITS, IDS, editing, in_threads, loop, sgd, tower, train
 from torch import nn
 from torch.testing import assert_close
 
@@ -86,7 +86,7 @@ def batches(seed, count=3):
 
 def test_every_entry_is_in_the_job_its_checkpoints_exports_and_followers(worker, tmp_path):
     plain = Stateful()
-    model, optimizer = wrap(worker, copy.deepcopy(plain))
+    model, optimizer = wrap(worker, copy.deepcopy(plain), **EDITS)
     follower = pt.follow(followed := Stateful(), worker.job)
     run(model, optimizer, batches(0))
     run(plain, sgd(plain), batches(0))
@@ -108,7 +108,7 @@ def test_every_entry_is_in_the_job_its_checkpoints_exports_and_followers(worker,
     with paceline.local_cluster(replicas=1, spares=0, mode="lockstep") as job:
         paceline.restore(tmp_path / "checkpoint", job)
         with paceline.connect(job) as other:
-            run(*wrap(other), batches(1))
+            run(*wrap(other, run="later"), batches(1))
         pt.attach(attached, job)
         assert_close(attached.state_dict(), plain.state_dict(), equal_nan=True)
 
@@ -184,7 +184,7 @@ def test_autocast_does_not_keep_an_old_tower(worker, connect):
 
 
 def test_a_load_in_an_edit_overwrites_entries(worker):
-    model, optimizer = wrap(worker)
+    model, optimizer = wrap(worker, **EDITS)
     run(model, optimizer, batches(0))
     with optimizer.editing("load"):
         model.history = torch.zeros(0, dtype=torch.int32)
@@ -219,7 +219,7 @@ def test_a_change_to_any_entry_outside_an_edit_is_refused_and_can_be_dropped(wor
 
 
 def test_statistics_that_are_computed_anew_need_an_edit(worker, tmp_path):
-    model, optimizer = wrap(worker, tower().append(nn.BatchNorm1d(1)))
+    model, optimizer = wrap(worker, tower().append(nn.BatchNorm1d(1)), **EDITS)
     torch.optim.swa_utils.update_bn([IDS], model)
     with pytest.raises(ValueError, match="running_mean"):
         paceline.export(tmp_path / "export", worker.job)
@@ -267,8 +267,8 @@ def test_the_job_keeps_the_sum_or_the_mean_of_the_workers_buffers(up):
 
     seen = in_threads(lambda: work(0, torch.ones(3, 1)), lambda: work(1, torch.full((1, 1), 5.0)))
     assert seen == [([8, 13], 3, 6), ([8, 13], 3, 10)]
-    pt.attach(served := Counting(), cluster.job)
-    assert (served.seen.tolist(), served.level.item()) == ([8, 13], 3)
+    with pt.attach(served := Counting(), cluster.job).snapshot():
+        assert (served.seen.tolist(), served.level.item()) == ([8, 13], 3)
 
 
 @pytest.mark.parametrize("name", MERGES)
@@ -285,13 +285,13 @@ def test_a_buffer_that_changes_after_step_is_refused(worker, name):
 
 def test_a_buffer_keeps_its_values_as_it_enters_buffers_and_must_stay_there(job, tmp_path):
     with paceline.connect(job) as worker:
-        model, optimizer = wrap(worker, Counting())
+        model, optimizer = wrap(worker, Counting(), run="first")
         with optimizer.editing("ten"):
             model.seen += 10
     with paceline.connect(job) as worker:
-        count(*wrap(worker, Counting(), buffers=MERGES), torch.ones(1, 1))
+        count(*wrap(worker, Counting(), buffers=MERGES, run="second"), torch.ones(1, 1))
     with paceline.connect(job) as worker, pytest.raises(ValueError, match="buffers= again"):
-        wrap(worker, Counting())
+        wrap(worker, Counting(), run="third")
     paceline.export(tmp_path / "export", job)
     pt.load(loaded := Counting(), tmp_path / "export")
     assert loaded.seen.tolist() == load_file(tmp_path / "export")["seen"].tolist() == [12, 17]
@@ -329,14 +329,14 @@ def test_workers_together_cannot_round_a_sum(up, tmp_path, first, sizes, last):
 
 
 def test_no_edit_and_no_entry_into_buffers_rounds_a_count(worker):
-    model, optimizer = wrap(worker, Counting())
+    model, optimizer = wrap(worker, Counting(), **EDITS)
     with optimizer.editing("large"):
         model.seen[0] = 2**24 + 1
     with pytest.raises(ValueError, match="would be rounded"):
-        wrap(worker, Counting(), buffers=MERGES)
+        wrap(worker, Counting(), buffers=MERGES, **EDITS)
     with optimizer.editing("small"):
         model.seen[0] = 1
-    model, optimizer = wrap(worker, Counting(), buffers=MERGES)
+    model, optimizer = wrap(worker, Counting(), buffers=MERGES, **EDITS)
     with pytest.raises(ValueError, match="would be rounded"), optimizer.editing("large again"):
         model.seen[0] = 2**24 + 1
     optimizer.refresh()

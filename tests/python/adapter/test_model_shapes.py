@@ -119,7 +119,7 @@ def test_a_job_from_before_models_were_described_goes_on(worker, tmp_path):
         with pytest.raises(ValueError, match=r"shape \(20, 2\), not shape \(10, 2\)"):
             fill(old(rows=20))
         fill(model := old())
-        assert model.primes.tolist() == [2, 3, 5]
+        assert model.state_dict()["primes"].tolist() == [2, 3, 5]
         assert_close(model(IDS), rows[IDS])
 
 

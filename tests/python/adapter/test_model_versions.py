@@ -8,6 +8,7 @@ import time
 import pytest
 import torch
 from tables_support import (
+    EDITS,
     IDS,
     Table,
     assert_alike,
@@ -151,7 +152,7 @@ def test_every_way_to_change_a_table_is_found_in_an_edit(worker):
 
 
 def test_an_edit_of_a_row_of_a_table_that_is_never_whole_is_refused(worker):
-    model, optimizer = wrap(worker, KINDS["huge"]())
+    model, optimizer = wrap(worker, KINDS["huge"](), **EDITS)
     with pytest.raises(ValueError, match="assign"), optimizer.editing("zero"), torch.no_grad():
         model.weight[IDS[1]][0] = 0
     train(model, optimizer)
@@ -210,12 +211,12 @@ def test_the_best_weights_are_scored_and_saved_but_never_taken_for_the_jobs(
 def test_a_load_in_an_edit_overwrites_what_others_have_trained_since(job):
     paceline.set_mode("async", job)
     with paceline.connect(job) as first:
-        model, optimizer = wrap(first)
+        model, optimizer = wrap(first, **EDITS)
         train(model, optimizer)
         best = model.state_dict()
         with paceline.connect(job) as second:
-            train(*wrap(second))
-        with optimizer.editing(repeatable=True):
+            train(*wrap(second, run=EDITS["run"]))
+        with optimizer.editing("best"):
             model.load_state_dict(best)
     pt.attach(served := tower(), job)
     assert_close(served.state_dict(), best)
@@ -273,7 +274,7 @@ def test_a_preview_never_leaves_its_step(up, monkeypatch, is_changed):
                     assert not is_rounded(model.state_dict()["weight"])
                     model.weight.data[0, 0] += is_changed
                     break
-                loss.backward()
+                optimizer.backward(loss, 1)
                 time.sleep(0.01)
                 optimizer.step()
             if rank == 0:
@@ -288,7 +289,7 @@ def test_a_preview_never_leaves_its_step(up, monkeypatch, is_changed):
 
 
 def test_an_edit_that_writes_to_an_older_copy_of_a_table_is_refused_whole(worker):
-    model, optimizer = wrap(worker)
+    model, optimizer = wrap(worker, **EDITS)
     kept = [it.data[:1] for it in model.parameters()]
     train(model, optimizer)
     expected = model.state_dict()
@@ -297,8 +298,8 @@ def test_an_edit_that_writes_to_an_older_copy_of_a_table_is_refused_whole(worker
     assert_close(model.state_dict(), expected)
     with optimizer.editing("zero"):
         model[0].weight.data[:1] = kept[0]
-    pt.attach(served := tower(), worker.job)
-    assert not served[0].weight[0].any()
+    with pt.attach(served := tower(), worker.job).snapshot():
+        assert not served[0].weight[0].any()
 
 
 def test_all_weights_may_be_edited_as_one_vector(worker):
@@ -315,7 +316,7 @@ def test_all_weights_may_be_edited_as_one_vector(worker):
 
 @pytest.mark.parametrize("kind", [nn.Embedding, nn.Linear])
 def test_an_edit_that_ties_two_weights_by_their_memory_is_refused(worker, kind):
-    model, optimizer = wrap(worker, nn.ModuleList([nn.Embedding(2, 2), kind(2, 2)]))
+    model, optimizer = wrap(worker, nn.ModuleList([nn.Embedding(2, 2), kind(2, 2)]), **EDITS)
     expected = model.state_dict()
     with pytest.raises(ValueError, match="one memory"), optimizer.editing("tie"):
         model[0].weight.data = model[1].weight.data
@@ -333,3 +334,15 @@ def test_a_read_after_a_rollback_to_before_the_model_says_so(worker, tmp_path):
         optimizer.refresh()
     with pytest.raises(paceline.RolledBack):
         worker.close()
+
+
+def test_a_cast_that_changes_nothing_and_a_hook_are_no_reads(worker):
+    model, optimizer = wrap(worker, tower().append(nn.BatchNorm1d(1)))
+    model.to("cpu").cpu().float()
+    model[1].weight.register_hook(lambda it: it)
+    model[1].bias.register_post_accumulate_grad_hook(lambda _: None)
+    for _ in optimizer.steps(paceline.Pass("first", 1, 1)):
+        optimizer.skip()
+    model.half()
+    with pytest.raises(ValueError, match="paused"):
+        list(optimizer.steps(paceline.Pass("second", 1, 1)))

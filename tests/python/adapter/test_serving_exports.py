@@ -78,6 +78,10 @@ USES = {
     "a function": lambda table, ids: functional.embedding(ids, table.weight.detach()),
     "bags": lambda table, ids: functional.embedding_bag(ids, table.weight, padding_idx=1),
     "an index": lambda table, ids: table.weight[ids - 1] + ids.sum().type_as(table.weight),
+    "an index and columns": lambda table, ids: table.weight[ids, :2],
+    "index_select": lambda table, ids: table.weight.index_select(0, ids[0]),
+    "torch.index_select": lambda table, ids: torch.index_select(table.weight, 0, ids[0]),
+    "torch.embedding": lambda table, ids: torch.embedding(table.weight, ids),
     "its device": lambda table, ids: table(ids.to(next(table.parameters()).device)),
     "a penalty on rows": lambda table, ids: ids + sum(it.abs().sum() for it in table.parameters()),
     "a name": lambda table, ids: dict(table.named_parameters())["weight"][ids],
@@ -208,3 +212,65 @@ def test_a_table_that_is_too_short_for_the_export_is_refused(worker, tmp_path, d
     paceline.export(tmp_path / "model", worker.job)
     with pytest.raises(ValueError, match=r"shape \(11, 4\), not shape \(12, 4\)"):
         pt.load(pt.convert(nn.Embedding(11, 4, device=device)), tmp_path / "model")
+
+
+LOOKUPS = {
+    "the module": lambda table, ids: table(ids),
+    "a function": lambda table, ids: functional.embedding(ids, table.weight),
+    "bags": lambda table, ids: functional.embedding_bag(ids[None], table.weight),
+    "an index": lambda table, ids: table.weight[ids],
+    "index_select": lambda table, ids: table.weight.index_select(0, ids),
+}
+
+
+class Looker(nn.Module):
+    def __init__(self, rows, use="the module", **options):
+        super().__init__()
+        self.table, self.use = nn.Embedding(rows, 2, device="meta"), LOOKUPS[use]
+        pt.convert(self, **{"init": paceline.Normal()} | options)
+
+    def forward(self, ids):
+        return self.use(self.table, ids)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(
+    ("rows", "options"),
+    [(10, {"min_count": 2}), (10, {"expire_after": 9, "init": paceline.Constant(1)}), (HUGE, {})],
+)
+def test_a_program_refuses_ids_beyond_its_table(worker, tmp_path, rows, options):
+    train(model := Looker(rows, **options), pt.Optimizer(sgd(model), model, worker))
+    paceline.export(tmp_path / "model", worker.job)
+    good = torch.tensor([0, rows - 1])
+    for use in LOOKUPS:
+        pt.load(fresh := Looker(rows, use, **options), tmp_path / "model")
+        exported = [torch.export.export(fresh, (good,), strict=it) for it in (False, True)]
+        programs = [fresh, *(it.module() for it in exported)]
+        if use == "the module":
+            programs.append(exported[0].run_decompositions().module())
+            programs.append(torch.compile(fresh, backend="aot_eager"))
+            if hasattr(torch.jit, "trace"):
+                programs.append(torch.jit.trace(fresh, good, check_trace=False))
+        for program in programs:
+            assert_close(program(good), fresh(good))
+            for bad in rows, -rows - 1, -1 - rows * (use == "an index"):
+                with pytest.raises((IndexError, RuntimeError), match=r"out of range|has \d+ rows"):
+                    program(torch.tensor([0, bad]))
+    pt.load(fresh := Looker(rows, **options), tmp_path / "model")
+    with pytest.raises(ValueError, match="ids must be integers"):
+        torch.export.export(fresh, (good.float(),))
+
+
+@pytest.mark.parametrize("table", ["meta", "huge", "huge bags"])
+def test_a_meta_table_is_served_without_convert(worker, tmp_path, table):
+    train_on(SOME_UNSEEN[:2], model := make(table), pt.Optimizer(sgd(model), model, worker))
+    paceline.export(tmp_path / "model", worker.job)
+    for fill, source in (
+        (pt.load, tmp_path / "model"),
+        (pt.attach, worker.job),
+        (pt.follow, worker.job),
+    ):
+        served = nn.Sequential(TABLES[table](), nn.Linear(4, 2), nn.BatchNorm1d(2))
+        reader = fill(served, source)
+        assert_close(served.eval()(SOME_UNSEEN), model.eval()(SOME_UNSEEN))
+    reader.close()

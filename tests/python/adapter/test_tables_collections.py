@@ -3,7 +3,7 @@ from dataclasses import dataclass
 
 import pytest
 import torch
-from tables_support import IDS, Table, sgd, train, wrap
+from tables_support import EDITS, IDS, Table, sgd, train, wrap
 from torch import nn
 from torch.testing import assert_close
 
@@ -96,8 +96,10 @@ def test_a_collections_own_optimizer_follows_the_schedule(worker):
     model = nn.Sequential(
         Table(1, init=paceline.Constant(), optimizer=paceline.SGD(1)), nn.Linear(1, 1)
     )
-    optimizer = pt.Optimizer(torch.optim.Adam(model[1].parameters()), model, worker)
-    schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+    schedule = torch.optim.lr_scheduler.ExponentialLR(
+        inner := torch.optim.Adam(model[1].parameters()), 0.5
+    )
+    optimizer = pt.Optimizer(inner, model, worker, scheduler=schedule)
     for _ in optimizer.steps(range(3)):
         model[0](IDS[:1]).sum().backward()
         optimizer.step()
@@ -108,7 +110,7 @@ def test_a_collections_own_optimizer_follows_the_schedule(worker):
 
 def test_a_saved_state_takes_back_even_rows_that_it_never_had(worker):
     model, ids = nn.Sequential(Table(), nn.Linear(4, 1)), torch.arange(-5, 5)
-    optimizer = pt.Optimizer(sgd(model), model, worker)
+    optimizer = pt.Optimizer(sgd(model), model, worker, **EDITS)
     train(model, optimizer)
     best, twin, expected = model.state_dict(), copy.deepcopy(model), model(ids)
     for _ in optimizer.steps(range(2)):
@@ -178,7 +180,7 @@ def test_the_padding_starts_at_zero_beside_given_values(worker):
 
 
 def test_a_state_may_be_changed_in_an_edit_with_or_without_a_load(worker):
-    model, optimizer = wrap(worker, Table(init=paceline.Constant(1)))
+    model, optimizer = wrap(worker, Table(init=paceline.Constant(1)), **EDITS)
     train(model, optimizer)
     with optimizer.editing("load"):
         (state := model.state_dict())["rows.values"].fill_(3)

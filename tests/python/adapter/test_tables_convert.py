@@ -6,7 +6,7 @@ import io
 
 import pytest
 import torch
-from tables_support import IDS, assert_alike, sgd, train, wrap
+from tables_support import EDITS, IDS, assert_alike, sgd, train, wrap
 from torch import nn
 from torch.nn import functional
 from torch.testing import assert_close
@@ -138,7 +138,7 @@ def test_a_table_on_the_meta_device_may_be_larger_than_any_worker(worker, tmp_pa
     pieces = (([HUGE - index], torch.full((1, 8), index)) for index in (1, 2))
     pt.convert(model, init=paceline.Normal(), values={"0": pieces}).to_empty(device="cpu")
     model[1].reset_parameters()
-    optimizer = pt.Optimizer(torch.optim.Adagrad(model.parameters(), 0.1), model, worker)
+    optimizer = pt.Optimizer(torch.optim.Adagrad(model.parameters(), 0.1), model, worker, **EDITS)
     ids = torch.tensor([0, HUGE - 1, HUGE - 2, *range(1, 500)])
     rows = model[0](ids).detach()
     assert rows[:3, 0].tolist() == [0, 1, 2]

@@ -5,7 +5,7 @@ import copy
 import pytest
 import torch
 import torch._lazy.ts_backend
-from tables_support import loop, sgd
+from tables_support import EDITS, loop, sgd
 from torch import nn
 from torch.testing import assert_close
 
@@ -57,7 +57,7 @@ def test_a_model_on_a_device_trains_as_on_the_host(worker, device):
 def test_a_model_on_a_device_is_edited_and_its_gradients_are_seen(worker, device):
     plain = Model()
     model = pt.convert(copy.deepcopy(plain)).to(device)
-    optimizer = pt.Optimizer(sgd(model), model, worker, buffers={"calls": "sum"})
+    optimizer = pt.Optimizer(sgd(model), model, worker, buffers={"calls": "sum"}, **EDITS)
     with optimizer.editing("halve"):
         for each in model, plain:
             each.user.weight.data.mul_(0.5)

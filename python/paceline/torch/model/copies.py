@@ -18,12 +18,14 @@ from paceline.torch.tables.table import Table
 
 # It holds the model at one version. Where the model's own tensors have other values than that, as
 # on a preview, it gives the right ones by the tensor's id. It gives None for live tensors.
-Holding = Callable[[], AbstractContextManager[Mapping[int, Tensor] | None]]
+Holding = Callable[[nn.Module], AbstractContextManager[Mapping[int, Tensor] | None]]
 
 
 class Copies:
-    def __init__(self, model: nn.Module, link: Link, holding: Holding, before_copy: Any) -> None:
-        """`before_copy` gets each module that copy.deepcopy or pickle comes to."""
+    def __init__(
+        self, model: nn.Module, link: Link, holding: Holding, before_copy: Callable[[], None]
+    ) -> None:
+        """`before_copy` runs whenever copy.deepcopy or pickle comes to a module."""
         self._holding, self._before_copy = holding, before_copy
         self._thread = threading.local()
         for module in (model, *parts_of(model)):
@@ -35,8 +37,8 @@ class Copies:
         """Whether this thread is making a state_dict() whose tables will be copied."""
         return bool(getattr(self._thread, "is_copying", False))
 
-    def _reduce(self, module: nn.Module, method: Any, protocol: int) -> Any:
-        self._before_copy(module)
+    def _reduce(self, _: nn.Module, method: Any, protocol: int) -> Any:
+        self._before_copy()
         # A shallow copy's wrappers would call this module's methods in place of the copy's.
         return tuple(unwrapped(it) if type(it) is dict else it for it in method(protocol))
 
@@ -44,7 +46,7 @@ class Copies:
         destination = kwargs.get("destination")
         if self.is_copying or isinstance(destination, WithoutRows):
             return method(*args, **kwargs)
-        with self._holding() as saved:
+        with self._holding(module) as saved:
             if saved is None:
                 return method(*args, **kwargs)
             others = set(destination or ())

@@ -78,6 +78,10 @@ class Entries:
                 entry.set(value)
             self._as_read[name], self._headers[name] = self._now(name, copy=True), headers[name]
 
+    def tensors(self) -> list[Tensor]:
+        values = (it.get() for it in self._entries.values() if isinstance(it, Slot))
+        return [it for it in values if it is not None]
+
     def forget(self, names: Collection[str]) -> None:
         """They count as unchanged, and the next load() replaces them."""
         for name in names:

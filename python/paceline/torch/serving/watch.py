@@ -11,6 +11,7 @@ from paceline.torch.model.fit import Misfit, compare, leave_out
 from paceline.torch.model.inventory import take_inventory
 from paceline.torch.model.stored import DESCRIPTION, TABLE, Description, Stored
 from paceline.torch.state.start import require_started
+from paceline.torch.tables.convert import convert_meta
 
 
 class Watch:
@@ -18,6 +19,7 @@ class Watch:
         self, model: nn.Module, stored: Stored, names: Mapping[str, str], strict: bool
     ) -> None:
         require_started(stored, "the job")
+        convert_meta(model)
         self.inventory, self._strict = take_inventory(model, stored, names, {}, strict), strict
         misfit = compare(self.inventory, stored)
         if stored.model is None and stored.tables.keys().isdisjoint(self.inventory.tables()):
