@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <memory>
@@ -45,6 +46,31 @@ Address HttpAddressOf(const NodeSpec& node);
 // The probes of the two kinds of node. Nothing that they tell is a user's text.
 Health ProbeReplica(const pb::ReplicaBeat& report, Metrics& metrics);
 
+// Prometheus takes a counter that falls for a restart. A rollback lowers the job's totals, and a
+// negative loss the sum of losses, so only their rises are counted.
+class RisingCounters {
+ public:
+  // Returns how far the value has fallen in all.
+  double Add(const std::string& name, const std::string& help, auto value, Metrics& metrics) {
+    Course& course = courses_[name];
+    const auto now = static_cast<double>(value);
+    course.fallen += std::max(course.last - now, 0.0);
+    course.last = now;
+    course.risen = std::max(course.risen, now + course.fallen);
+    metrics.Counter(name, help, course.risen);
+    return course.fallen;
+  }
+
+ private:
+  struct Course {
+    double last = 0;
+    double risen = 0;
+    double fallen = 0;
+  };
+
+  std::map<std::string, Course> courses_;
+};
+
 class CoordinatorProbe {
  public:
   Health operator()(const pb::Status& status, bool etcd_answers, Metrics& metrics);
@@ -55,6 +81,7 @@ class CoordinatorProbe {
   // Workers leave and restart, but a counter must never fall.
   pb::WorkerTotals fleet_;
   std::map<std::string, pb::WorkerTotals> counted_;
+  RisingCounters counters_;
 };
 
 }  // namespace paceline

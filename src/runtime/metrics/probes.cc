@@ -10,8 +10,6 @@ namespace paceline {
 namespace {
 
 void AddLedger(const pb::Status& status, Metrics& metrics) {
-  metrics.Counter("commits", "Rounds committed: the model's version", status.version());
-  metrics.Counter("examples", "Examples in saved steps", status.examples());
   metrics.Gauge("min_clock", "The lowest next clock of a live worker", status.minimum());
   metrics.Gauge("median_clock", "The median next clock of the live workers", status.median());
   metrics.Gauge("horizon_clock", "The highest clock that a worker may begin", status.horizon());
@@ -49,18 +47,24 @@ void AddWorkers(const pb::Status& status, Metrics& metrics) {
   metrics.Gauge("pace_seconds", "The fleet's median step", status.pace_seconds());
 }
 
-void AddFleet(const pb::WorkerTotals& fleet, Metrics& metrics) {
-  metrics.Counter("worker_steps", "Steps that workers have pushed", fleet.steps());
-  metrics.Counter("worker_busy_seconds", "Time that workers have computed", fleet.busy_seconds());
-  metrics.Counter("worker_blocked_seconds", "Time that workers have waited",
-                  fleet.blocked_seconds());
-  metrics.Counter("worker_input_seconds", "Time that workers have spent between steps",
-                  fleet.input_seconds());
-  metrics.Counter("worker_reads", "Reads that workers have made", fleet.reads());
-  metrics.Counter("worker_read_age_clocks", "The sum of those reads' ages", fleet.read_age());
-  metrics.Counter("worker_loss_examples", "Examples whose loss was reported",
-                  fleet.loss_examples());
-  metrics.Counter("worker_loss", "The sum of those examples' losses", fleet.loss());
+void AddTotals(const pb::Status& status, const pb::WorkerTotals& fleet, RisingCounters& counters,
+               Metrics& metrics) {
+  const auto count = [&](const std::string& name, const std::string& help, auto value) {
+    return counters.Add(name, help, value, metrics);
+  };
+  count("commits", "Rounds committed: the model's version", status.version());
+  count("examples", "Examples in saved steps, also those that a rollback has undone",
+        status.examples());
+  count("worker_steps", "Steps that workers have pushed", fleet.steps());
+  count("worker_busy_seconds", "Time that workers have computed", fleet.busy_seconds());
+  count("worker_blocked_seconds", "Time that workers have waited", fleet.blocked_seconds());
+  count("worker_input_seconds", "Time that workers have spent between steps",
+        fleet.input_seconds());
+  count("worker_reads", "Reads that workers have made", fleet.reads());
+  count("worker_read_age_clocks", "The sum of those reads' ages", fleet.read_age());
+  count("worker_loss_examples", "Examples whose loss was reported", fleet.loss_examples());
+  const double negative = count("worker_loss", "The sum of those examples' losses", fleet.loss());
+  metrics.Counter("worker_negative_loss", "What negative losses take from that sum", negative);
 }
 
 void AddShards(const pb::Status& status, Metrics& metrics) {
@@ -118,7 +122,7 @@ Health CoordinatorProbe::operator()(const pb::Status& status, bool etcd_answers,
     AddLedger(status, metrics);
     AddWorkers(status, metrics);
     Accumulate(status);
-    AddFleet(fleet_, metrics);
+    AddTotals(status, fleet_, counters_, metrics);
     AddShards(status, metrics);
   }
   if (!etcd_answers) return {false, "etcd does not answer"};
