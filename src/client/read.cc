@@ -126,7 +126,11 @@ ReadResult AwaitRead(Driver& driver, uint64_t id, Deadline deadline) {
 
 void ThrowIfRefused(const ReadResult& result) {
   for (const std::optional<pb::ReadReply>& reply : result.replies) {
-    if (reply && reply->too_slow()) throw ReadTooSlow("the read has held up training");
+    if (reply && reply->too_slow()) {
+      throw ReadTooSlow(
+          "the answer does not fit the servers' memory, and its download has held up the others "
+          "for stuck_timeout. Read less in a step, or raise the servers' memory_mb");
+    }
     if (reply && reply->lost()) throw SnapshotLost(reply->error());
   }
   if (!result.error.empty()) throw InvalidArgument(result.error);

@@ -86,7 +86,7 @@ class PendingRead {
   ReadResult result_;
 };
 
-// An observer's answer fitted neither the servers' memory nor the time that rounds wait for it.
+// An answer fitted neither the servers' memory nor the time that rounds wait for it.
 struct ReadTooSlow : Error {
   using Error::Error;
 };

@@ -1,18 +1,12 @@
-"""Observers on a slow link still stop training, if a worker's own read is large too.
+"""Observers on a slow link must not stop training, also if a worker's own read is large.
 
 Servers have memory_mb = 200. Between a worker's steps, three observers on a 10 Mbit/s link each
 begin to read 128 MB. The worker, on a healthy link, then reads as much, which takes under a second
-alone. It waits for the observers' download. With --control they read from snapshots.
+alone. With --control the observers read from snapshots.
 
-Kind: hang
-Needs: plain use (answers that do not fit the servers' memory, and no other commit meanwhile)
-Promise: docs/flow-control.md: an observer's answer "holds up rounds for half a second at most"
-Cause: RequestDispatcher::Tick makes an observer give way only while a round waits to be applied.
-  ReadTurns::GrantTurns keeps the worker's read waiting while the observer holds the tables, so no
-  round comes.
+Promise: docs/flow-control.md: an observer's answer holds up workers' reads for half a second
 """
 
-# Open: hang.
 import sys
 import time
 from pathlib import Path
@@ -54,7 +48,7 @@ def main():
     need(r.until(lambda: received() > 4e6, 60), "the observers are downloading")
     Path("go").touch()
     began = time.monotonic()
-    r.until(lambda: trainer.poll() is not None, 25)
+    r.until(lambda: trainer.poll() is not None, 60)  # A download takes 300 s.
     print(f"after {time.monotonic() - began:.1f} s, the worker's exit code is {trainer.poll()}")
     need(not trainer.poll(), "the worker does not fail")
     return trainer.poll() is None

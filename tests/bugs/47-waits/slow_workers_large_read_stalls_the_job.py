@@ -1,14 +1,12 @@
-"""In async, a worker on a slow link stops the others while it downloads a large answer.
+"""In async, a worker on a slow link holds up the others while it downloads a large answer.
 
-The shard's only replica has memory_mb = 200, and the worker reads 128 MB at 10 Mbit/s. Meanwhile a
-worker on a healthy link cannot save 20 steps in 10 s. With --control the replica has 2 GB.
-Kind: hang
-Needs: plain use
-Promise: docs/flow-control.md: a full link "slows the job and stops nothing"
-Cause: the tables stand still until the last piece of a worker's answer is made, at its own pace.
+The shard's only replica has memory_mb = 200, and the worker reads 128 MB at 10 Mbit/s, which takes
+100 s. Its read must be refused after `stuck_timeout`, so that a worker on a healthy link goes on.
+With --control the replica has 2 GB, and nobody is held up or refused.
+
+Promise: docs/flow-control.md
 """
 
-# Open: hang.
 import sys
 from pathlib import Path
 
@@ -46,10 +44,13 @@ def main():
     wait_until(lambda: "eth0:" in Path(f"/proc/{reader.pid}/net/dev").read_text(), "it starts")
     wait_until(lambda: received() > 6e6, "the slow worker is downloading")
     saved = len(rig.acks(["healthy"]))
-    is_saved = rig.until(lambda: len(rig.acks(["healthy"])) > saved + 20, 90 if CONTROL else 10)
-    need(not reader.poll(), "the slow worker does not fail")
+    is_saved = rig.until(lambda: len(rig.acks(["healthy"])) > saved + 20, 90 if CONTROL else 40)
     print("the healthy worker's steps were saved:", is_saved)
-    return not is_saved
+    is_refused = rig.until(
+        lambda: "memory_mb" in Path("reader.log").read_text(), 0 if CONTROL else 30
+    )
+    print(Path("reader.log").read_text())
+    return not is_saved or (bool(reader.poll()) if CONTROL else not is_refused)
 
 
 conclude(main)

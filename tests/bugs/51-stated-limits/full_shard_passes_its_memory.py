@@ -1,9 +1,9 @@
 """A server has `memory_mb = 400`, and its shard is nearly full. All rows change while a checkpoint
-downloads its image, and it passes that limit. The control takes no checkpoint.
+downloads its image. The server must keep its limit, so the checkpoint loses the image and says why.
+The control takes no checkpoint.
 
 Promise: docs/promises.md: memory is bounded
 """
-# Open: broken promise.
 
 import contextlib
 import itertools
@@ -52,16 +52,22 @@ def main(folder):
         copy = subprocess.Popen(
             f"{slow} paceline checkpoint saved --job job --timeout 120".split(),
             start_new_session=True,
+            stderr=subprocess.PIPE,
         )
         verdict.wait_until(lambda: copy.poll() is not None or is_downloading(), "the download")
-        if copy.poll() is None:
-            os.killpg(copy.pid, signal.SIGSTOP)  # Its destination hangs.
+        verdict.need(copy.poll() is None, "the checkpoint is under way")
+        os.killpg(copy.pid, signal.SIGSTOP)  # Its destination hangs.
     for part in range(parts):
         push(part)
     pid = next(Path().glob("job/run/shard*.pid")).read_text().split()[0]
     peak = int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) >> 10
     print(f"the server's peak is {peak} MB, with {parts * ROWS} rows")
-    return peak > MEMORY_MB
+    if verdict.CONTROL or peak > MEMORY_MB:
+        return peak > MEMORY_MB
+    os.killpg(copy.pid, signal.SIGCONT)
+    said = copy.communicate(timeout=300)[1].decode()
+    print(said)
+    return "memory_mb" not in said or copy.returncode != 0  # Its next attempt meets no steps.
 
 
 verdict.conclude(verdict.in_folder, main)

@@ -37,7 +37,7 @@ class PiecewiseAnswer {
   void Continue();
   // The reader will ask again.
   void GiveUp();
-  // If it has held the tables for so long, tells the reader to take a snapshot.
+  // If it has held the tables for so long, refuses the read. An observer then takes a snapshot.
   void GiveWayAfter(Duration limit);
 
  private:

@@ -19,6 +19,7 @@ class ReadTurns {
   void OnEnd(Peer from, const pb::ReadRequest& request);
   void Tick();
   Effort TotalEffort() const { return turns_.TotalEffort(); }
+  bool has_waiting() const { return !turns_.waiting().empty(); }
   void GiveUpPieces() { pieces_.GiveUp(); }
   void GiveWayAfter(Duration limit) { pieces_.GiveWayAfter(limit); }
   // Only one of the two may hold the tables still.

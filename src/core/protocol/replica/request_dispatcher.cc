@@ -52,8 +52,10 @@ void RequestDispatcher::Tick() {
   const Time expired = host_.Now() - timing::kLongestPark;
   std::erase_if(parked_, [&](const Request& request) { return request.since < expired; });
   pushes_.Tick();
-  if (ledger_.version() > served_.summary().version)
+  const bool holds_a_round = ledger_.version() > served_.summary().version;
+  if (holds_a_round || reads_.has_waiting())
     observers_reads_.GiveWayAfter(timing::kStandstillForObserver);
+  if (holds_a_round) reads_.GiveWayAfter(FromSeconds(ledger_.state().settings().stuck_timeout()));
   observers_reads_.Tick();
   reads_.Tick();
 }

@@ -19,7 +19,7 @@ struct Image {
   ShardImage pieces;
 };
 
-// An image that others download. It gives way if, with the others, it would need too much memory.
+// An image that others download. It gives way if it would need too much memory.
 struct LentImage {
   enum class Use { kRebuild, kCheckpoint, kNone };  // The later give way first.
   std::atomic<Use> use = Use::kCheckpoint;
