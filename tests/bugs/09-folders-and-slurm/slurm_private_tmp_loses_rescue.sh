@@ -9,6 +9,9 @@ script=$(realpath -e "deploy/slurm/paceline.sbatch") || exit 2
 PATH=$PATH:/usr/sbin:/sbin
 within() { local end=$((SECONDS + $1)); shift; until "$@"; do ((SECONDS < end)) || { echo "set-up failed: $*"; exit 2; }; sleep 0.3; done; }
 mount -t tmpfs none /run && mkdir -p /run/munge /run/w/{state,spool} && cd /run/w || exit 2
+# The plugin would hide a program that is installed under /tmp.
+packages=$(python -c 'import paceline; print(paceline.__path__[0])')/..
+mkdir packages && mount --bind "$packages" packages && PATH=$PWD/packages/paceline/bin:$PATH || exit 2
 ip link set lo up && ip link add switch up type bridge && ip address add 10.9.0.1/24 dev switch && hostname n1 || exit 2
 printf '127.0.0.1 localhost\n10.9.0.1 n1\n' >names && mount --bind names /etc/hosts || exit 2
 head -c 1024 /dev/urandom >key && chmod 600 key
