@@ -1,15 +1,11 @@
 """One of etcd's three machines is lost for good, and the job goes on. Another then restarts with
-its disk whole. The job stays stopped until the operator runs `go-on`, though it has a fourth host.
+its disk whole. Nothing proves that disk, so the job waits, and `status` names the lost machine and
+`go-on`. That command succeeds, though no worker runs, and the job goes on. With --control the lost
+machine comes back instead.
 
-With --control the lost machine comes back too.
-Kind: hang
-Needs: two ordinary faults
-Promise: docs/promises.md: the job goes on while a majority is up
-Cause: a member that has restarted cannot prove alone that its disk is not an old one, and no spare
-  takes the place of the lost member.
+Promise: docs/promises.md (Lost and old disks)
 """
 
-# Open: hang.
 from counting import push
 from rig import Rig
 from verdict import CONTROL, conclude, need
@@ -25,10 +21,16 @@ def main():
     rig.again(restarted)
     if CONTROL:
         rig.again(lost)
-    if push(1, 90 if CONTROL else 20):
-        return False
-    print("no step is saved. The job waits for:", rig.status().get("waiting_for"))
-    return True
+        return not push(1, 90)
+    if not rig.until(lambda: "go-on" in rig.status().get("waiting_for", ""), 120):
+        return True
+    waiting_for = rig.status()["waiting_for"]
+    print("the job waits for:", waiting_for)
+    if rig.ip[lost] not in waiting_for or rig.status()["can_commit"]:
+        return True
+    answer = rig.cli("go-on", "--without", rig.ip[lost], "--timeout", 60)
+    print(answer)
+    return "error" in answer or not push(1, 90)
 
 
 conclude(main)

@@ -17,6 +17,11 @@ pb::Release& EntryOf(const std::string& name, Releases& releases) {
   return release;
 }
 
+bool AreSame(const Releases& some, const Releases& others) {
+  const auto bytes = [](const pb::Release& release) { return release.SerializeAsString(); };
+  return std::ranges::equal(some, others, {}, bytes, bytes);
+}
+
 }  // namespace
 
 ReleaseWatch::ReleaseWatch(const CoordinatorConfig& config, const ReplicaRoster& roster,
@@ -43,11 +48,15 @@ void ReleaseWatch::GiveUpSilent(const pb::GoOn& consent, Version version) {
 }
 
 bool ReleaseWatch::AreLoggedIn(const pb::LedgerState& ledger) const {
-  const auto bytes = [](const pb::Release& release) { return release.SerializeAsString(); };
-  return std::ranges::equal(keeper_.releases(), ledger.slot_map().releases(), {}, bytes, bytes);
+  return AreSame(keeper_.releases(), ledger.slot_map().releases());
 }
 
-// Each change comes with an event, whose round takes the slot map to the replicas.
+bool ReleaseWatch::AwaitRound(const pb::LedgerState& ledger) const {
+  const pb::SlotMap& recorded = keeper_.record().slot_map();
+  return recorded.stamp() != ledger.slot_map().stamp() &&
+         !AreSame(recorded.releases(), ledger.slot_map().releases());
+}
+
 void ReleaseWatch::GiveUp(const std::vector<pb::Release>& servers, Version version) {
   if (servers.empty()) return;
   Releases releases = keeper_.releases();

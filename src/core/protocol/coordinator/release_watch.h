@@ -27,6 +27,8 @@ class ReleaseWatch {
   // For a word that comes when the job runs already. `version` is its next.
   void GiveUpSilent(const pb::GoOn& consent, Version version);
   bool AreLoggedIn(const pb::LedgerState& ledger) const;
+  // Whether etcd holds a change that a round has yet to take to the replicas.
+  bool AwaitRound(const pb::LedgerState& ledger) const;
   // Lists those that a ledger of an earlier release shows only in its events.
   void Inherit(const pb::LedgerState& ledger);
   void OnVacate(const pb::MoveRequest& request);
