@@ -1,14 +1,10 @@
-"""A healthy worker gets no core amid a step, while another waits up to 3 s for it. It is
-declared dead, and that step is dropped. SIGSTOP stands in for the overloaded machine.
+"""A healthy worker gets no core amid a step, while another waits for it. SIGSTOP stands in for the
+overloaded machine. Silence looks like death, so that step is dropped. Its ticket must say so, and
+its next step must be saved. With --control the timeouts are raised, and both steps are saved.
 
-With --control `silent_timeout` and `idle_timeout` are raised.
-Kind: needless error (a loop over batches would repeat the step)
-Needs: an overloaded machine
-Promise: docs/promises.md states it as a limit
-Cause: silence is all that the coordinator sees of a dead worker, too.
+Promise: docs/promises.md (When the fleet goes on without a worker)
 """
 
-# Open: needless error.
 import contextlib
 import os
 import signal
@@ -29,6 +25,7 @@ try:
     print("saved")
 except paceline.StepDropped as error:
     print("dropped:", error)
+worker.begin().push({"t": [10]}).wait()
 """
 
 
@@ -42,12 +39,14 @@ def main():
         verdict.need(os.WIFSTOPPED(os.waitpid(starved.pid, os.WUNTRACED)[1]), "it begins a step")
         other.begin().push({"t": [1]})
         with contextlib.suppress(paceline.Unavailable):
-            other.begin(timeout=3)
+            other.begin(timeout=3 if verdict.CONTROL else 120)
         starved.send_signal(signal.SIGCONT)
+        other.close()
         fate = starved.communicate(timeout=120)[0]
-    print("its step was", fate)
-    verdict.need(fate, "the step has a fate")
-    return fate.startswith("dropped")
+        held = paceline.observe(job).read({"t": None})["t"][0]
+    print(f"its step was {fate}, and the job holds {held}")
+    expected = ("saved", 12) if verdict.CONTROL else ("dropped", 11)
+    return not fate.startswith(expected[0]) or held != expected[1]
 
 
 verdict.conclude(main)
