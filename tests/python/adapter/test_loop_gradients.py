@@ -10,6 +10,7 @@ from loop_support import (
     BATCHES,
     IDS,
     Model,
+    a_pass,
     assert_alike,
     assert_job_has,
     is_ours,
@@ -36,7 +37,8 @@ CLEARINGS = {
 
 def groups(model, optimizer, after=lambda _: None, loss=None):
     """Two of three batches."""
-    for at, ids in enumerate(loop(optimizer, DataLoader(IDS[:30], 5), accumulate=3), 1):
+    batches = DataLoader(IDS, batch_sampler=a_pass(items=30)) if is_ours(optimizer) else BATCHES[:6]
+    for at, ids in enumerate(loop(optimizer, batches, accumulate=3), 1):
         ((loss if loss and at % 3 == 0 else loss_of)(model, ids) / 3).backward()
         after(at)
         if at % 3 == 0 or is_ours(optimizer):
@@ -231,8 +233,9 @@ def test_a_gradient_that_is_computed_from_the_old_one_clears_nothing(worker, cha
     def script(model, optimizer):
         for used in threes(optimizer, [1, 0, 1, 1, 1, 0]):
             ((model[0] + model[1] if used else model[1]).sum() / 3).backward()
-            if model[0].grad is not None:
-                change(model[0])
+            if model[0].grad is None:
+                model[0].grad = torch.zeros(2)
+            change(model[0])
 
     pair(worker, script, own_gradients=True)
 
