@@ -9,7 +9,6 @@ from typing import Any
 from paceline._errors import StepDropped
 from paceline._repeat import Repeat
 from paceline._rewind import Rewinder
-from paceline._source_state import changes, plain_state
 from paceline._spare import Spares, differs, is_standard
 from paceline._step import Step, Ticket
 
@@ -40,13 +39,10 @@ class Account:
 
     def __init__(self, rewinder: Rewinder) -> None:
         self.rewinder = rewinder
-        self.looks_ahead = False  # Its latest loop has prefetch=.
+        self.was_stopped = False  # A stop has ended its latest loop.
         self.source_holds_batches = False  # As a list does.
         self.source_has_position = True  # Which the script might read for its cursor.
         self.changed_below = 0  # One past the last of those that a body has changed in place.
-        self.source_state: dict[str, Any] = {}  # As the latest draw has left it.
-        self.draw_changes_state = False
-        self.changed_by_draws: set[str] = set()  # The names in that state.
         self._entries: list[Entry] = []
         self._fresh: list[Any] = []  # A batch on its way there.
         self._spares, self._early_copies = Spares(), Spares(of_buffers=True)
@@ -55,8 +51,12 @@ class Account:
     def waiting(self) -> list[Entry]:
         return [it for it in self._entries if it.step is None]
 
-    def unpushed(self) -> list[Entry]:
-        return [it for it in self._entries if it.step is None or it.step.ticket is None]
+    def has_unseen_batch(self) -> bool:
+        """One that was drawn, and that no loop's body has had."""
+        return not all(it.is_repeat for it in self.waiting())
+
+    def is_saved(self) -> bool:
+        return all(it.step and it.step._ticket._fate() == "saved" for it in self._entries)
 
     def in_step(self, step: Step) -> list[Entry]:
         return [it for it in self._entries if it.step is step]
@@ -74,14 +74,10 @@ class Account:
 
     def draw(self, source: Iterator[Any], copies: bool) -> bool:
         """False if the source has run out. A copy is safe from a source that refills a buffer."""
-        before = self.source_state or plain_state(source)
         if not self._fresh:
             self._fetch(source)
-        self.source_state = plain_state(source)
         if not self._fresh:
             return False
-        self.draw_changes_state = self.source_state != before
-        self.changed_by_draws |= changes(before, self.source_state)
         batch = self._early_copies.of(self._fresh[0]) if copies else self._fresh[0]
         entry = Entry(batch, self._entries[-1].number + 1 if self._entries else self.rewinder.used)
         self._entries, self._fresh = [*self._entries, entry], []

@@ -21,7 +21,7 @@ class LookAhead:
     def check(self, cursor: bytes) -> None:
         """Before the step in hand is pushed with it."""
         self._suits_cursors = carries(self._account.latest_batch(), cursor)
-        if not (self._suits_cursors or all(it.is_repeat for it in self._account.waiting())):
+        if not self._suits_cursors and self._account.has_unseen_batch():
             raise InvalidArgument(
                 "prefetch= has drawn the next batch, so a cursor from its source would skip that. "
                 "Read worker.cursor before the loop, which then draws none early. Or take each "

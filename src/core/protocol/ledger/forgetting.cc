@@ -104,7 +104,7 @@ void Ledger::ArchiveWorkers(const std::vector<int>& places, RoundEffect& effect)
     const pb::WorkerRecord& worker = state_.workers(place);
     Mark(worker.name(), worker.since_version(), effect);
     NoteEnded(state_, worker);
-    if (worker.state() == pb::WorkerRecord::LEFT) {
+    if (MayHaveEnded(state_, worker)) {
       state_.set_archived_own_batch_version(
           std::max(state_.archived_own_batch_version(), worker.own_batch_version()));
     }

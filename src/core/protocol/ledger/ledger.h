@@ -27,6 +27,12 @@ inline bool HasGone(const pb::WorkerRecord& worker) {
   return worker.state() == pb::WorkerRecord::LEFT || worker.state() == pb::WorkerRecord::DEAD;
 }
 
+// As a rollback sees it. A worker that is declared dead tells nobody of its end.
+inline bool MayHaveEnded(const pb::LedgerState& state, const pb::WorkerRecord& worker) {
+  return state.rules() >= kRulesWithUnheardWorkers ? HasGone(worker)
+                                                   : worker.state() == pb::WorkerRecord::LEFT;
+}
+
 // Whether the job keeps a place for it: it is live, parked or awaited.
 inline bool HasPlace(const pb::WorkerRecord& worker) {
   return !HasGone(worker) || worker.awaited();

@@ -57,11 +57,14 @@ Clock HighestTrainedClock(const pb::LedgerState& saved) {
   return saved.rules() == kFirstRules ? saved.highest_clock() : saved.highest_trained_clock();
 }
 
-// A pass takes undone items back, but a worker's own batches have gone with it.
-std::vector<std::string> EndedWorkers(const pb::LedgerState& state, Version keeps_through) {
+// A pass takes undone items back, but a worker's own batches have gone with it. One that ends in
+// an outage cannot say so, and then looks like one that was killed or cut off.
+std::vector<std::string> EndedWorkers(const pb::LedgerState& state,
+                                      const pb::Command::Restore& restore, Version keeps_through) {
   std::vector<std::string> names;
   for (const pb::WorkerRecord& worker : state.workers()) {
-    if (worker.state() == pb::WorkerRecord::LEFT && worker.own_batch_version() > keeps_through) {
+    const bool is_unheard = std::ranges::count(restore.unheard(), worker.member()) > 0;
+    if ((MayHaveEnded(state, worker) || is_unheard) && worker.own_batch_version() > keeps_through) {
       names.push_back(worker.name());
     }
   }
@@ -78,8 +81,7 @@ Version KeptThrough(const pb::LedgerState& state, const pb::Command::Restore& re
   return std::min(shared, PartingOf(TipOf(state), TipOf(saved)).value_or(1) - 1);
 }
 
-// Those that the last rollback dismissed rejoin only at their next call. They count if they would
-// have told the job of their end.
+// Those that the last rollback dismissed rejoin only at their next call.
 bool MayStillRun(const pb::LedgerState& state, const pb::WorkerRecord& worker) {
   const bool is_dismissed =
       worker.rolled_back() && worker.gone_version() >= state.restore_began_at();
@@ -90,9 +92,9 @@ std::string ObjectionToUndoing(std::span<const std::string> ended) {
   constexpr size_t kMostNamed = 8;
   const auto named = ended.first(std::min(ended.size(), kMostNamed));
   return fmt::format(
-      "the rollback would undo batches of workers that have ended ({}{}), and those that still run "
-      "would go on without them. Stop all workers first. Or give --undo-ended, which is "
-      "undo_ended=True in Python, and start those again",
+      "the rollback would undo batches of workers that may have ended ({}{}), and those that still "
+      "run would go on without them. Stop all workers first. Or give --undo-ended, which is "
+      "undo_ended=True in Python, and start those again that have ended",
       fmt::join(named, ", "), named.size() < ended.size() ? " and others" : "");
 }
 
@@ -137,9 +139,12 @@ void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
           "with --replace");
     }
     if (!restore.has_begin()) Refuse("no restore is under way");
-    const std::vector<std::string> ended = EndedWorkers(state_, KeptThrough(state_, restore));
-    const bool is_in_use = std::ranges::any_of(
-        state_.workers(), [&](const auto& worker) { return MayStillRun(state_, worker); });
+    const std::vector<std::string> ended =
+        EndedWorkers(state_, restore, KeptThrough(state_, restore));
+    const bool is_in_use = std::ranges::any_of(state_.workers(), [&](const auto& worker) {
+      const bool only_it_may_have_ended = ended.size() == 1 && ended.front() == worker.name();
+      return MayStillRun(state_, worker) && !only_it_may_have_ended;
+    });
     if (restore.replace() && is_in_use && !ended.empty() && !restore.undo_ended()) {
       Refuse(ObjectionToUndoing(ended));
     }
