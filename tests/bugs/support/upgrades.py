@@ -1,7 +1,7 @@
 """Runs a script under an earlier release and then under this one, in a folder with a job.
 
-What it leaves is recorded in tests/formats/NAME-RELEASE.tar.xz, by record_NAME.py there. The
-control has this release on both sides of the upgrade.
+What it leaves is recorded in tests/formats/NAME-RELEASE.tar.xz, by record_NAME.py there. There is
+no control, since this release refuses the scripts as they were.
 """
 
 import os
@@ -59,6 +59,12 @@ def run(job, script, last=-1):
     verdict.need(launch(job, script, last) is None, "a launch")
 
 
+def is_refused(job, script, words):
+    """With these words, and before the job takes a step."""
+    before = paceline.status(job)["examples"]
+    return words in (launch(job, script) or "") and paceline.status(job)["examples"] == before
+
+
 def is_wrong(job, rates):
     weight = paceline.observe(job).read({"weight": None})["weight"].item()
     print(f"the weight is {weight:.4f}, and an unbroken run's is {-sum(rates):.4f}")
@@ -76,13 +82,10 @@ def conclude(before, after, release="0.7.0", archive="rates"):
                 paceline.checkpoint(Path("saved").absolute(), job)
                 shutil.copytree(".", Path(recording) / STORY)
                 return False
-            if verdict.CONTROL:
-                before(job)
-            else:
-                with tarfile.open(FORMATS / f"{archive}-{release}.tar.xz") as tar:
-                    tar.extractall(filter="data")
-                os.chdir(STORY)
-                paceline.restore(Path("saved").absolute(), job)
+            with tarfile.open(FORMATS / f"{archive}-{release}.tar.xz") as tar:
+                tar.extractall(filter="data")
+            os.chdir(STORY)
+            paceline.restore(Path("saved").absolute(), job)
             return bool(after(job))
 
     verdict.conclude(main)

@@ -28,7 +28,7 @@ def test_dense_parameters_follow_their_formula(worker, kind, options):
         cycles = "betas" in optimizer.defaults or "momentum" in options
         scheduler = optim.lr_scheduler.OneCycleLR(optimizer, 0.05, 7, cycle_momentum=cycles)
         if worker is not None:
-            optimizer = pt.Optimizer(optimizer, model, worker)
+            optimizer = pt.Optimizer(optimizer, model, worker, scheduler=scheduler)
         for _ in after_steps(model, optimizer):
             scheduler.step()
         return model

@@ -40,8 +40,8 @@ class Stretch:
             self._step(self.driven)
         self._before, self._here = self._here, self._take(position)
 
-    def undo_own_step(self) -> None:
-        """The script may have stepped each scheduler once. That must explain the rates."""
+    def undo_own_step(self) -> bool:
+        """True if the script has stepped a scheduler. One step of each must explain the rates."""
         if moved := self._moved():
             seen = self._take(self.position)
             self._put(self._here)
@@ -51,6 +51,7 @@ class Stretch:
                 _refuse_change()
             self._put(self._here)
         self.require_in_place()
+        return bool(moved)
 
     def require_in_place(self) -> None:
         if self._moved():
