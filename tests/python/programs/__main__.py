@@ -1,5 +1,6 @@
 """python tests/python/programs --help, or python tests/python/programs mutants --help"""
 
+import gc
 import os
 import sys
 from pathlib import Path
@@ -8,6 +9,8 @@ os.environ["OMP_NUM_THREADS"] = "1"
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 import torch._dynamo  # noqa: F401  Making an optimizer imports it, which takes each worker a second.
+
+gc.freeze()  # Or each forked process would copy PyTorch's objects, by collecting among them.
 
 if sys.argv[1:2] == ["mutants"]:
     from programs import mutation

@@ -1,4 +1,4 @@
-"""The record of which round saved which batches.
+"""The record of which round saved which batches, and of every file that the script saved.
 
 Each push gets a number. A file says what batches the script had for it, and the push itself adds 1
 to that number's row of a table. So the job's own state tells which pushes count, whatever was
@@ -7,10 +7,12 @@ killed, dropped or rolled back.
 
 import itertools
 import json
+import time
 from collections import defaultdict
 from typing import NamedTuple
 
 import numpy as np
+import torch
 
 import paceline
 from paceline._packed import Packed
@@ -18,17 +20,20 @@ from paceline._packed import Packed
 TABLE = "audit"
 
 
-class Batch(NamedTuple):
-    epoch: int
-    items: list
-
-
 class Push(NamedTuple):
     number: int
     clock: int
     rank: int
-    batches: list
-    follows: list | None  # Outside lockstep: the pushes that the job had as its epoch began here.
+    loop: int  # Its statement's index.
+    batches: list  # Each a list of items.
+    rate: float  # Of the first group, as the script saw it.
+    follows: list | None  # Outside lockstep: the pushes that the job had as its loop began here.
+
+
+class File(NamedTuple):
+    name: str
+    rank: int
+    weights: dict
 
 
 class Audit:
@@ -37,7 +42,7 @@ class Audit:
     def __init__(self, program, launch):
         self._launch, self._batches = launch, []
         self._observer = None if program.mode == "lockstep" else paceline.observe(launch.job)
-        self._epoch = self._follows = None
+        self._loop = self._follows = self._rate = None
         self._numbers = itertools.count(launch.seed * 10_000)
 
     def declare(self, worker):
@@ -47,11 +52,18 @@ class Audit:
         """This process offers the job the weights of that seed."""
         self._append("starts", seed)
 
-    def note_batch(self, epoch, items):
-        if self._observer and epoch != self._epoch:
+    def note_batch(self, loop, items, optimizer):
+        if self._observer and loop.index != self._loop:
             counts = _counts(self._observer, _pushes(self._launch.folder))
-            self._epoch, self._follows = epoch, [push.number for push, count in counts if count]
-        self._batches.append(Batch(epoch, items.tolist()))
+            self._follows = [push.number for push, count in counts if count]
+        self._loop, self._rate = loop.index, optimizer.param_groups[0]["lr"]
+        self._batches.append(items.tolist())
+
+    def note_file(self, name, weights):
+        """A kill leaves no half of one, and a second writing does not replace the first."""
+        path = self._launch.folder / f"file {time.monotonic_ns():020} {self._launch.seed}"
+        torch.save((name, self._launch.rank, weights), path)
+        path.rename(path.with_suffix(".saved"))
 
     def install(self):
         begin, push = paceline.Step.__init__, paceline.Step.push
@@ -62,8 +74,8 @@ class Audit:
 
         def pushing(step, updates=None, **options):
             if self._batches:
-                number = next(self._numbers)
-                record = Push(number, step.clock, self._launch.rank, self._batches, self._follows)
+                number, work = next(self._numbers), (self._loop, self._batches, self._rate)
+                record = Push(number, step.clock, self._launch.rank, *work, self._follows)
                 self._append("pushes", record)
                 updates = _with_row(updates, number)
             return push(step, updates, **options)
@@ -92,9 +104,11 @@ def _pushes(folder):
     return [Push(*it) for it in _records(folder / "pushes")]
 
 
-def _counts(observer, pushes):
+def _counts(reader, pushes):
     """Each push, with how often the job has saved it."""
-    counts = observer.read({TABLE: np.int64([it.number for it in pushes])})[TABLE]
+    if not pushes:
+        return []
+    counts = reader.read({TABLE: np.int64([it.number for it in pushes])})[TABLE]
     return zip(pushes, counts.ravel(), strict=True)
 
 
@@ -113,11 +127,16 @@ def offered_starts(folder):
     return sorted(set(_records(folder / "starts")))
 
 
-def saved_rounds(job, folder):
+def saved_files(folder):
+    """In the order of their writing."""
+    return [File(*torch.load(path)) for path in sorted(folder.glob("file *.saved"))]
+
+
+def saved_rounds(reader, folder):
     """The pushes that count, as a list for each clock."""
     rounds = defaultdict(list)
-    for push, count in _counts(paceline.observe(job), _pushes(folder)):
+    for push, count in _counts(reader, _pushes(folder)):
         assert count in (0, 1), f"{push} was saved {count} times"
         if count:
-            rounds[push.clock].append(push._replace(batches=[Batch(*it) for it in push.batches]))
+            rounds[push.clock].append(push)
     return [rounds[clock] for clock in sorted(rounds)]

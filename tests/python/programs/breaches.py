@@ -1,6 +1,7 @@
 """Ways to break one rule of the contract, each with what its error must tell the user to write."""
 
 import copy
+import random
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -21,21 +22,33 @@ class Breach(NamedTuple):
     commit: Callable  # Takes the script.
     place: str  # Of the script.
     advice: str  # A pattern.
-    needs: dict  # Choices of the program.
+    choices: dict  # Of the program, that it needs.
     can_go_on: bool  # The script may catch the error, call refresh() and loop again.
 
 
 BREACHES = {}
+_EVERY_BREACH = {
+    "fault": "breach",
+    "mode": "lockstep",
+    "start": "warm",
+    "resumes": True,
+    "shape": "( pass judge )",
+    "items": 64,
+    "epochs": 3,
+    "decided_by": "rank 0",
+}
+# In each, every worker comes to each place often enough.
+_SHAPES = ("( pass judge )", "( shared judge decay )", "( files judge )", "pass load pass files")
 BY_BATCH = {"loop": "plain", "skip": None}
 CONVERTED = {"formula": "adagrad"}
 WHOLE_TABLE = {"formula": "sgd", "table": "embedding"}
-UNNAMED = {"schedule": "warm_cosine", "named_schedule": False}
 NO_BUFFERS = {"batch_norm": False, "buffers": False}
 
 
 def breach(place, advice, *needs, can_go_on=True, **more_needs):
     def add(commit):
-        joined = {name: it for each in (*needs, more_needs) for name, it in each.items()}
+        all_needs = _EVERY_BREACH, *needs, more_needs
+        joined = {name: it for each in all_needs for name, it in each.items()}
         in_loop = place in ("batch", "backward", "step")
         BREACHES[commit.__name__] = Breach(commit, place, advice, joined, can_go_on and in_loop)
 
@@ -43,22 +56,19 @@ def breach(place, advice, *needs, can_go_on=True, **more_needs):
 
 
 def draw_breaking(seed, **given):
-    """Seeds take the breaches in turn, each in a drawn program that shares a pass in lockstep."""
+    """Seeds take the breaches in turn, each in a drawn program that shares passes in lockstep."""
     name = given.pop("breach", None) or sorted(BREACHES)[seed % len(BREACHES)]
-    drawn = draw(seed, fault="breach")
-    fixed = {"fault": "breach", "breach": name, "mode": "lockstep", "start": "warm"}
-    needs = BREACHES[name].needs
-    # A schedule over files must have a name, so one without would be a second breach.
-    lacks_name = drawn.source == "files" and needs.get("named_schedule") is False
-    fixed["source"] = drawn.source if drawn.is_shared and not lacks_name else "pass"
-    return draw(seed, **fixed | needs | given)
+    choices = BREACHES[name].choices | {"breach": name}
+    if choices["shape"] == _EVERY_BREACH["shape"]:
+        choices["shape"] = random.Random(f"{seed} shape").choice(_SHAPES)
+    return draw(seed, **choices | given)
 
 
 def _some_loss(script):
     return script.model(shared.IDS[:4]).mean()
 
 
-# 1. Every batch ends in one step() or skip().
+# Every batch ends in one step() or skip().
 
 
 @breach("batch", r"skip\(\)", BY_BATCH)
@@ -82,7 +92,7 @@ def steps_twice(script):
     script.optimizer.step()
 
 
-@breach("backward", "everyone=", BY_BATCH, workers=2, two_days=False)
+@breach("backward", "everyone=", BY_BATCH, workers=2)
 def skips_a_gradient_and_does_not_say_for_whom(script):
     script.optimizer.skip()
     raise NextBatch
@@ -94,9 +104,9 @@ def leaves_a_part_unweighed(script):
         _some_loss(script).backward()
 
 
-# 2. Gradients are read-only.
+# Gradients are read-only.
 
-READ_ONLY = {"clip": None, "scaler": False}
+READ_ONLY = {"clip": None, "scaler": False, "skip": None}
 
 
 @breach("backward", "clip_norm=", READ_ONLY)
@@ -114,14 +124,14 @@ def clips_by_value(script):
     nn.utils.clip_grad_value_(script.model.out.parameters(), 1e-4)
 
 
-@breach("backward", "own_gradients=True", clip=None)
+@breach("backward", "own_gradients=True", clip=None, skip=None)
 def scales_a_gradient_through_numpy(script):
     script.model.hidden.weight.grad.numpy()[:] *= 0.3
 
 
 @breach("backward", "values", CONVERTED)
 def counts_in_a_tables_gradient(script):
-    (script.model.tally.weight.grad == 0).sum()
+    (script.model.tags.weight.grad == 0).sum()
 
 
 @breach("arguments", "scaler=", scaler=True)
@@ -129,7 +139,7 @@ def keeps_its_scaler_to_itself(script):
     del script.given["scaler"]
 
 
-# 3. Weights change only by a step or a named edit.
+# Weights change only by a step or a named edit.
 
 
 @breach("batch", "editing")
@@ -154,7 +164,7 @@ def loads_between_loops(script):
 
 @breach("loop", "editing")
 def changes_a_buffer_between_loops(script):
-    script.model.edits += 1
+    script.model.constant += 1
 
 
 @breach("loop", "editing")
@@ -164,7 +174,7 @@ def changes_and_exports(script):
     raise AssertionError("the export lacks the change")
 
 
-@breach("end", "editing", in_epochs=True, stop=None)
+@breach("end", "editing")
 def changes_and_closes(script):
     script.model.tags.weight.data[5] += 1
 
@@ -172,13 +182,13 @@ def changes_and_closes(script):
 @breach("loop", "name")
 def edits_with_no_name(script):
     with script.optimizer.editing():
-        shared.decay(script.model, 0)
+        script.model.hidden.weight.data.mul_(0.5)
 
 
-@breach("batch", "repeatable=True", can_go_on=False)
+@breach("batch", "between loops|verdict", can_go_on=False)
 def edits_in_a_loop(script):
     with script.optimizer.editing("amid a batch"):
-        shared.decay(script.model, 0)
+        script.model.hidden.weight.data.mul_(0.5)
 
 
 @breach("arguments", "buffers=", buffers=True)
@@ -201,7 +211,7 @@ def keeps_a_view_of_a_table(script):
     script.view = script.model.tags.weight.detach()[:3]
 
 
-# 4. Within a loop, only the loop changes the rate.
+# In a loop, only scheduler= changes the rate.
 
 
 @breach("batch", "scheduler", BY_BATCH, can_go_on=False)
@@ -209,13 +219,8 @@ def sets_the_rate(script):
     script.optimizer.param_groups[0]["lr"] *= 0.5
 
 
-@breach("arguments", "scheduler=", BY_BATCH, UNNAMED, in_epochs=True)
-def steps_a_scheduler_in_epochs_undeclared(script):
-    del script.given["scheduler"]
-
-
-@breach("arguments", r"scheduler=\[\]", BY_BATCH, schedule="by_epoch", in_epochs=False, stop=None)
-def leaves_its_scheduler_standing(script):
+@breach("arguments", "scheduler=", BY_BATCH, schedule="warm_cosine", advances=True)
+def steps_a_scheduler_undeclared(script):
     del script.given["scheduler"]
 
 
@@ -224,28 +229,18 @@ def steps_a_second_scheduler(script):
     rates.ConstantLR(script.optimizer, 0.5).step()
 
 
-@breach("batch", "LambdaLR|SequentialLR", schedule="cycle")
+@breach("batch", r"after that|LambdaLR", schedule="cycle")
 def gives_the_scheduler_an_epoch(script):
     script.scheduler.step(0.5)
 
 
-@breach("batch", "epochs", BY_BATCH, schedule="plateau", can_go_on=False)
+@breach("batch", "scheduler", BY_BATCH, schedule="plateau", can_go_on=False)
 def reaches_a_plateau_in_a_loop(script):
     script.scheduler.step(9.0)
     script.scheduler.step(9.0)
 
 
-@breach("arguments", "workers=", schedule="warm_cosine", workers=2, source="pass")
-def sizes_a_schedule_for_fewer_workers(script):
-    script.given["workers"] = 1
-
-
-@breach("arguments", "schedule=", schedule="warm_cosine", workers=1, source="cursor")
-def gives_a_schedule_with_cursors_no_name(script):
-    del script.given["schedule"]
-
-
-# 5. Within a batch a table can only be looked up, and a state_dict() is a copy.
+# Within a batch a table can only be looked up, and a state_dict() is a copy.
 
 
 @breach("batch", "exclude", WHOLE_TABLE)

@@ -1,47 +1,47 @@
 """Runs one program on a cluster of its own, and asserts what the contract promises."""
 
 import shutil
-from collections import Counter
 from contextlib import contextmanager
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.parquet as pq
 import torch
+from torch.testing import assert_close
 
 import paceline
 from programs import audit, cluster
 from programs import model as shared
-from programs.fleet import Fleet
-from programs.program import ITEMS
-from programs.replay import Replay
-from programs.script import own_batches
+from programs.check_items import check_rounds
+from programs.fleet import Fleet, Refused
+from programs.replay import replay
 
 TOLERANCE = 1e-4
+NOT_STRUCK = "the fault never came"
 
 
 def check(program, etcd, evidence):
     """Gives a remark for the report. If it raises, the logs are in the folder `evidence`."""
     with cluster.job(etcd, **_settings(program)) as job, _kept_on_failure(job.parent, evidence):
         folder = job.parent
-        if program.source == "files":
-            _write_files(folder / "files")
         fleet = Fleet(program, job, folder)
-        days = fleet.run()
+        try:
+            endings = fleet.run()
+        except Refused as refusal:
+            return str(refusal)
         assert fleet.has_struck or not program.breach, "the script never came to its breach"
-        rounds = audit.saved_rounds(job, folder)
+        with paceline.observe(job) as observer, observer.snapshot() as snapshot:
+            rounds, in_job = audit.saved_rounds(snapshot, folder), _weights_in(snapshot, program)
         (folder / "rounds").write_text("".join(f"{pushes}\n" for pushes in rounds))
-        _check_items(program, rounds)
-        if not program.may_drift:
-            _check_order_of_epochs(program, rounds)
-        if program.is_undisturbed:
-            _check_rounds_are_ddps(program, rounds)
-        in_job = _parameters_in(job, program)
+        replays = _closest_replays(program, rounds, endings, audit.offered_starts(folder), in_job)
+        check_rounds(program, rounds, [it.loops for it in replays], endings)
         if program.mode == "lockstep":
-            _check_against_pytorch(program, rounds, audit.offered_starts(folder), days, in_job)
-        elif program.edit:
-            _check_edits(program, days[-1])
-        return "" if fleet.has_struck or not program.fault else "the fault came too late"
+            _check_rates(rounds, replays)
+        _check_weights(program, "the job", in_job, replays[-1].weights)
+        for ending, each in zip(endings, replays, strict=True):
+            _check_results(program, ending, each)
+            _check_files(program, ending, each, audit.saved_files(folder))
+        if program.breach:
+            return (folder / "refusal").read_text()
+        return "" if fleet.has_struck or not program.fault else NOT_STRUCK
 
 
 @contextmanager
@@ -61,105 +61,83 @@ def _settings(program):
     return settings
 
 
-def _write_files(folder):
-    folder.mkdir()
-    for number, items in enumerate(np.array_split(np.arange(ITEMS), 3)):
-        pq.write_table(pa.table({"item": items}), folder / f"{number}.parquet", row_group_size=20)
-
-
-def _epochs_trained(program):
-    """Early stopping ends a day after its second epoch."""
-    return [epoch for epochs in program.days for epoch in (epochs[:2] if program.stop else epochs)]
-
-
-def _check_items(program, rounds):
-    batches = [batch for pushes in rounds for push in pushes for batch in push.batches]
-    counts = Counter((batch.epoch, item) for batch in batches for item in batch.items)
-    wanted = {(epoch, item) for epoch in _epochs_trained(program) for item in range(ITEMS)}
-    assert not (lost := wanted - set(counts)), f"never saved, as (epoch, item): {sorted(lost)}"
-    assert not (extra := set(counts) - wanted), f"saved after the stop: {sorted(extra)}"
-    twice = sorted(key for key, count in counts.items() if count > 1)
-    assert program.may_repeat or not twice, f"saved twice, as (epoch, item): {twice}"
-
-
-def _check_order_of_epochs(program, rounds):
-    pushes = [push for each in rounds for push in each]
-    if program.mode == "lockstep":
-        epochs = [batch.epoch for push in pushes for batch in push.batches]
-        assert epochs == sorted(epochs), f"the epochs were saved as {epochs}"
-        return
-    # Each worker has a clock of its own, so clocks do not say what was saved first.
-    for push in pushes:
-        (epoch,) = {batch.epoch for batch in push.batches}
-        late = {it.number for it in pushes if it.batches[0].epoch < epoch} - set(push.follows)
-        assert not late, f"rank {push.rank} began epoch {epoch} before pushes {late} were saved"
-
-
-def _check_rounds_are_ddps(program, rounds):
-    size, whole = program.steps_per_epoch, [program.k] * program.workers
-    for epoch in _epochs_trained(program):
-        own = [pushes for pushes in rounds if pushes[0].batches[0].epoch == epoch]
-        shapes = [[len(push.batches) for push in pushes] for pushes in own]
-        problem = f"the rounds are not DDP's. Their steps have these numbers of batches: {shapes}"
-        if program.uneven:
-            assert list(map(sorted, shapes)) == _shapes_under_join(program), problem
-        else:
-            assert shapes[: size - 1] == [whole] * (size - 1), problem
-            assert len(shapes) == size, problem
-
-
-def _shapes_under_join(program):
-    """Each rank has a step in every round, until its batches have run out."""
-    counts, k = [len(own_batches(program, rank)) for rank in range(program.workers)], program.k
-    return [
-        sorted(min(count - done, k) for count in counts if count > done)
-        for done in range(0, max(counts), k)
-    ]
-
-
-def _parameters_in(job, program):
+def _weights_in(snapshot, program):
     """Read past the adapter."""
-    observer, found = paceline.observe(job), {}
-    for name, parameter in shared.make_model(program, 0, is_plain=True).named_parameters():
+    found, weights = {}, shared.weights_of(shared.make_model(program, 0, is_plain=True))
+    del weights["constant"]
+    for name, weight in weights.items():
         table = shared.user_table_name(program) if name == "user.weight" else name
-        is_sparse = name.startswith(("user", "tags", "tally")) and program.formula != "adam"
-        values = observer.read({table: np.arange(len(parameter)) if is_sparse else None})[table]
-        found[name] = torch.tensor(values).view(parameter.shape)
+        is_sparse = name.startswith(("user", "tags")) and program.formula != "adam"
+        values = snapshot.read({table: np.arange(len(weight)) if is_sparse else None})[table]
+        found[name] = torch.tensor(values).view(weight.shape)
     return found
 
 
-def _check_against_pytorch(program, rounds, starts, days, in_job):
-    """A rank 0 that is restarted before the first step replaces the weights, so any may count."""
-    replays = [Replay(program, seed).run(rounds) for seed in starts]
-    wanted = min(replays, key=lambda it: max(_differences(in_job, it[-1][0]).values()))
-    _check_weights("the job", in_job, wanted[-1][0])
-    if program.may_drift:
-        return
-    for results, (weights, losses) in zip(days, wanted, strict=True):
-        for rank, (own_weights, own_losses) in enumerate(results):
-            _check_weights(f"rank {rank}", own_weights, weights)
-            # Outside epochs(), a worker that comes back validates whatever the job has by then.
-            if program.in_epochs or program.is_undisturbed:
-                problem = f"rank {rank} validated {own_losses}, and PyTorch {losses}"
-                assert len(own_losses) == len(losses), problem
-                assert np.allclose(own_losses, losses, rtol=0, atol=TOLERANCE), problem
+def _closest_replays(program, rounds, endings, starts, in_job):
+    """Any launch that could start the job may have done so."""
+    tried = []
+    for seed in starts:
+        replays = _replays(program, seed, rounds, endings, int(in_job["edits"]))
+        off = _differences(program, in_job, replays[-1].weights)
+        if not off:
+            return replays
+        tried.append((max(off.values()), replays))
+    return min(tried, key=lambda it: it[0])[1]
 
 
-def _differences(weights, wanted):
-    return {name: (it - wanted[name]).abs().max().nan_to_num(1) for name, it in weights.items()}
+def _replays(program, seed, rounds, endings, edits_in_job):
+    """A run that was cut short may lack its last edits, if none of its steps follows them."""
+    replays = replay(program, seed, rounds, endings)
+    lacking, omitted = sum(len(it.edits) for it in replays) - edits_in_job, []
+    for ending, each in zip(endings, replays, strict=True):
+        if ending.is_cut_short and lacking > 0:
+            trained = [it[0].loop for it in rounds if it[0].loop < each.run.last]
+            omitted += [it for it in each.edits[-lacking:] if it.index > max(trained, default=0)]
+    return replay(program, seed, rounds, endings, omitted) if omitted else replays
 
 
-def _check_weights(whose, weights, wanted):
-    off = {
-        name: f"{it:.1e}" for name, it in _differences(weights, wanted).items() if it > TOLERANCE
-    }
+def _check_rates(rounds, replays):
+    """The weights would show it too, but not where."""
+    wanted = {number: rate for each in replays for number, rate in each.rates.items()}
+    for push in (it for pushes in rounds for it in pushes):
+        rate = wanted[push.number]
+        assert np.isclose(push.rate, rate), f"PyTorch has the rate {rate:.6} for {push}"
+
+
+def _differences(program, weights, wanted):
+    names = weights if program.mode == "lockstep" else shared.COUNTS
+    found = {name: (weights[name] - wanted[name]).abs().max().nan_to_num(1) for name in names}
+    return {name: float(f"{it:.1e}") for name, it in found.items() if it > TOLERANCE}
+
+
+def _check_weights(program, whose, weights, wanted):
+    off = _differences(program, weights, wanted)
     assert not off, f"the weights of {whose} differ from PyTorch's: {off}"
 
 
-def _check_edits(program, results):
-    """Under a bound. Each edit counts once, and comes after every step of the loop before it."""
-    wanted = sum(len(shared.edits_after(program, epoch)) for epoch in _epochs_trained(program))
-    for rank, (weights, _) in enumerate(results):
-        edits, missed = weights["edits"].item(), weights["missed"].item()
-        assert edits == wanted, f"rank {rank} has {edits:.0f} edits, and not {wanted}"
-        assert not missed, f"edits came before {missed:.0f} items of their loops"
+def _check_results(program, ending, wanted):
+    for rank, weights, state in ending.results:
+        whose = f"rank {rank} at the end of run {wanted.run.number}"
+        _check_weights(program, whose, weights, wanted.weights)
+        problem = f"the state of {whose} is {state}, and PyTorch's is {wanted.state}"
+        tolerance = TOLERANCE if program.mode == "lockstep" else 10  # Counts are checked below.
+        assert_close(state, wanted.state, rtol=0, atol=tolerance, msg=problem)
+        assert all(state[it] == wanted.state[it] for it in ("bad", "count")), problem
+
+
+def _check_files(program, ending, wanted, files):
+    """Every writing must be right, unless a rollback has undone it. Then the last one must be."""
+    if ending.is_cut_short and program.fault == "rollback":
+        return
+    for name, weights in wanted.files.items():
+        writings = [it for it in files if it.name == name]
+        if name.startswith("best"):  # It is written over, by whoever decides.
+            is_known = program.mode == "lockstep" and program.fault != "rollback"
+            if not (is_known and program.rank_0_decides) or ending.is_cut_short:
+                continue
+            writings = [it for it in writings if it.rank == 0][-1:]
+        elif name.startswith("read") and not program.resumes and program.workers > 1:
+            continue  # The others train on meanwhile.
+        assert writings or ending.is_cut_short, f"'{name}' was never saved"
+        for each in writings[-1:] if program.fault == "rollback" else writings:
+            _check_weights(program, f"rank {each.rank}'s '{name}'", each.weights, weights)

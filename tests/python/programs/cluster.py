@@ -10,7 +10,6 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import paceline
-from programs.processes import die_with_parent
 
 PROGRAMS = Path(paceline.__file__).with_name("bin")
 
@@ -39,8 +38,9 @@ def _own_host():
 @contextmanager
 def _running(log, program, *arguments):
     with log.open("a") as file:
-        command = [PROGRAMS / program, *arguments]
-        process = subprocess.Popen(command, stdout=file, stderr=file, preexec_fn=die_with_parent)
+        # A preexec_fn would do too, but it makes Python copy a process that has PyTorch loaded.
+        command = ["setpriv", "--pdeathsig=KILL", PROGRAMS / program, *arguments]
+        process = subprocess.Popen(command, stdout=file, stderr=file)
     try:
         yield
     finally:

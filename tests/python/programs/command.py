@@ -2,8 +2,10 @@
 
 python tests/python/programs 0:200 -j 4
 python tests/python/programs 17 fault=kill percent=80    # Seed 17, with two choices changed.
-python tests/python/programs plain workers=2 loop=if     # Nothing is drawn.
+python tests/python/programs plain workers=2 shape='( shared judge )'    # Nothing is drawn.
 python tests/python/programs 17 --shrink                 # The plainest program that fails too.
+python tests/python/programs 0:30 --crashes              # Each is killed at each of its writes.
+python tests/python/programs 0:200 --illegal             # PyTorch's result, or an error.
 python tests/python/programs 0:40 --breaking             # Each breaks a rule, and must be refused.
 python tests/python/programs 0:200 -j 8 stalls=True      # Processes stop for moments, at random.
 """
@@ -15,78 +17,81 @@ import tempfile
 import time
 import traceback
 import warnings
-from dataclasses import replace
+from dataclasses import fields
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 from programs import cluster
 from programs.breaches import BREACHES, draw_breaking
 from programs.check import check
-from programs.processes import failures
+from programs.crashes import draw_small, sweep
+from programs.illegal import MISUSES, draw_illegal
+from programs.processes import outcomes
 from programs.program import CHOICES, Program, consistent, draw
+from programs.shrinking import shrink
+
+_GENERATORS = {"crashes": draw_small, "illegal": draw_illegal, "breaking": draw_breaking}
+
+
+class Verdict(NamedTuple):
+    program: Program
+    is_right: bool
+    remark: str
 
 
 def parse_choice(text):
     name, _, value = text.partition("=")
-    choices = {it.name: it.metadata["choices"] for it in CHOICES} | {"breach": BREACHES}
-    choices["fault"] += ("breach",)
-    choices["stalls"] = (False, True)
-    choices["place"] += ("batch",)
-    if name not in choices:
-        sys.exit(f"{name} is none of {list(choices)}")
-    spelled = {str(it): it for it in choices[name]}
+    types = {it.name: it.type for it in fields(Program)}
+    if name not in types:
+        sys.exit(f"{name} is none of {list(types)}")
+    if name == "shape" or types[name] is int:
+        return name, types[name](value)
+    choices = {it.name: it.metadata["choices"] for it in CHOICES}
+    choices |= {"breach": BREACHES, "misuse": MISUSES, "fault": (*choices["fault"], "breach")}
+    spelled = {str(it): it for it in choices.get(name, (False, True))}
     if value not in spelled:
         sys.exit(f"{name} is one of {list(spelled)}")
     return name, spelled[value]
 
 
-def programs_of(seeds, given, is_breaking):
+def programs_of(seeds, given, generator):
     if seeds == "plain":
-        needs = BREACHES[given["breach"]].needs | {"fault": "breach"} if "breach" in given else {}
+        needs = BREACHES[given["breach"]].choices if "breach" in given else {}
         return [consistent(Program(**needs | given))]
     first, _, end = seeds.partition(":")
-    generator = draw_breaking if is_breaking or "breach" in given else draw
-    return [generator(seed, **given) for seed in range(int(first), int(end or int(first) + 1))]
+    drawing = _GENERATORS.get("breaking" if "breach" in given else generator, draw)
+    return [drawing(seed, **given) for seed in range(int(first), int(end or int(first) + 1))]
 
 
-def report(program, etcd, kept):
-    began, has_failed = time.monotonic(), True
-    evidence = kept / str(program.seed)
+def judge(program, etcd, kept):
     try:
-        remark, has_failed = check(program, etcd, evidence), False
+        return Verdict(program, True, check(program, etcd, kept / str(program.seed)))
     except AssertionError as error:
-        remark = str(error)
+        return Verdict(program, False, str(error))
     except Exception:
-        remark = traceback.format_exc()
-    line = f"{program.seed} {'FAIL' if has_failed else 'ok'} {time.monotonic() - began:.1f}s"
-    print(f"{line} {program}" + f"\n    {remark}" * bool(remark), flush=True)
-    if has_failed:
-        evidence.mkdir(exist_ok=True)
-        (evidence / "failure").write_text(remark)
-    return not has_failed
+        return Verdict(program, False, traceback.format_exc())
 
 
-def summarise(program, options, evidence):
+def report(program, judging):
+    began, verdict = time.monotonic(), judging(program)
+    verdict = verdict or Verdict(program, False, "its process died")
+    line = f"{program.seed} {'ok' if verdict.is_right else 'FAIL'} {time.monotonic() - began:.1f}s"
+    print(
+        f"{line} {verdict.program}" + f"\n    {verdict.remark}" * bool(verdict.remark), flush=True
+    )
+    return verdict
+
+
+def summarise(verdict, kept):
     """Three lines, marked so that CI's stage can repeat them at its end."""
-    failure = evidence / "failure"
-    lines = failure.read_text().strip().splitlines() if failure.exists() else ["its process died"]
-    words = ["plain" if options.seeds == "plain" else program.seed, *options.choices]
-    words += ["--breaking"] * options.breaking
-    print("FAILED python tests/python/programs", *words, f" # Its logs are in {evidence}")
-    print("FAILED  ", program)
+    program, lines = verdict.program, verdict.remark.strip().splitlines()
+    print(f"FAILED seed {program.seed}, whose logs are in {kept / str(program.seed)}")
+    print("FAILED   python tests/python/programs plain", program)
     print("FAILED  ", " ... ".join(lines[:1] + lines[1:][-1:]))  # A traceback ends with its error.
 
 
-def shrink(program, passes):
-    needed = ("fault", *BREACHES[program.breach].needs) if program.breach else ()
-    for choice in (it for it in CHOICES if it.name not in needed):
-        plainer = consistent(replace(program, **{choice.name: choice.default}))
-        if plainer != program and failures(passes, [plainer], 1):
-            program = plainer
-    print(f"The plainest that fails: plain {program}")
-
-
-def main(words):
+def _parser():
     parser = argparse.ArgumentParser(
         "python tests/python/programs",
         description=__doc__,
@@ -95,22 +100,37 @@ def main(words):
     parser.add_argument("seeds", help="SEED, FIRST:END or plain")
     parser.add_argument("choices", nargs="*", metavar="CHOICE=VALUE", help="see program.py")
     parser.add_argument("-j", "--jobs", type=int, default=1, help="programs that run at once")
-    parser.add_argument("--breaking", action="store_true")
+    for name in _GENERATORS:
+        parser.add_argument(f"--{name}", action="store_const", const=name, dest="generator")
+    parser.add_argument("--stride", type=int, default=1, help="with --crashes: every n-th write")
     parser.add_argument("--shrink", action="store_true")
-    options = parser.parse_intermixed_args(words)
+    return parser
+
+
+def verdicts_of(words):
+    """Carries out a command line."""
+    options = _parser().parse_intermixed_args(words)
     warnings.filterwarnings("ignore", message=r".*lr_scheduler\.step\(\)")
-    programs = programs_of(
-        options.seeds, dict(map(parse_choice, options.choices)), options.breaking
-    )
+    given = dict(map(parse_choice, options.choices))
+    programs = programs_of(options.seeds, given, options.generator)
     kept = Path(tempfile.mkdtemp(prefix="paceline-programs-"))
     with cluster.etcd() as etcd:
-        passes = partial(report, etcd=etcd, kept=kept)
-        failed = failures(passes, programs, options.jobs)
-        for program in failed:
-            summarise(program, options, kept / str(program.seed))
-        print(f"{len(failed)} of {len(programs)} failed:", *sorted(it.seed for it in failed))
+        judging = once = partial(judge, etcd=etcd, kept=kept)
+        if options.generator == "crashes":
+            judging = partial(sweep, judge=once, stride=options.stride)
+        ended = outcomes(partial(report, judging=judging), programs, options.jobs)
+        verdicts = [it or Verdict(program, False, "its process died") for program, it in ended]
+        failed = [it for it in verdicts if not it.is_right]
+        for verdict in failed:
+            summarise(verdict, kept)
+        seeds = sorted(it.program.seed for it in failed)
+        print(f"{len(failed)} of {len(programs)} failed:", *seeds)
         if options.shrink and failed:
-            shrink(failed[0], passes)
+            print("The plainest that fails: plain", shrink(failed[0].program, once, options.jobs))
     if not failed:
         shutil.rmtree(kept)
-    return bool(failed)
+    return verdicts
+
+
+def main(words):
+    return not all(it.is_right for it in verdicts_of(words))

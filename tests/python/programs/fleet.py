@@ -1,68 +1,41 @@
 """Runs the script's processes, and restarts those that die, as torchrun would."""
 
-import faulthandler
 import itertools
+import math
 import os
+import re
 import signal
-import sys
 import time
-import traceback
 from multiprocessing.connection import wait
-from pathlib import Path
 from typing import NamedTuple
 
 import torch
 
 import paceline
-from programs.audit import Audit, last_push_time, saved_pushes
-from programs.breaking import BreakingScript, WasRefused
-from programs.faults import Points
+from programs import data, faults
+from programs.audit import last_push_time, saved_pushes
+from programs.launch import REFUSED, START_AGAIN, Launch, work
 from programs.model import OPERATORS_RATE
-from programs.processes import FORK, die_with_parent
-from programs.script import Script
+from programs.processes import FORK
+from programs.shape import Epochs
 from programs.stalls import Stalls
 
 # With no saved push. It is below start_timeout, so a wait that only that would end is a failure.
 HANG_SECONDS = 100
-_START_AGAIN = 75
+_LATE_SECONDS = 2  # The others may be waiting for the late worker, so it comes then at the latest.
 
 
-class Launch(NamedTuple):
-    """One process of the script."""
-
-    job: Path
-    folder: Path
-    epochs: range
-    rank: int
-    seed: int  # No other process has it.
-    is_victim: bool
+class Refused(Exception):
+    """An illegal program has ended with an error."""
 
 
-def _script(program, launch):
-    audit, points = Audit(program, launch), Points(program, launch)
-    audit.install()
-    if program.breach and launch.is_victim:
-        return BreakingScript(program, launch, audit)
-    script = Script(program, launch, audit, points)
-    points.install(lambda: script.worker.name)
-    return script
+class Ending(NamedTuple):
+    """Of one run."""
 
-
-def _work(program, launch):
-    die_with_parent()
-    os.dup2(os.open(launch.folder / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), 2)
-    faulthandler.register(signal.SIGUSR1, 2, all_threads=False)
-    try:
-        torch.save(
-            _script(program, launch).run(), launch.folder / f"{launch.epochs[0]}-{launch.rank}.pt"
-        )
-    except BaseException as error:
-        is_rollback = isinstance(error, paceline.RolledBack) and program.fault == "rollback"
-        if is_rollback or isinstance(error, WasRefused):
-            os._exit(_START_AGAIN)
-        print(f"rank {launch.rank}:", traceback.format_exc(), file=sys.stderr, flush=True)
-        os._exit(1)
-    os._exit(0)
+    results: list  # The rank, weights and state of each launch that came to the script's end.
+    is_cut_short: bool
+    misuse: str | None  # Of its last launch.
+    operators_from: float  # The clock from which `paceline lr` counts.
 
 
 class Fleet:
@@ -70,78 +43,120 @@ class Fleet:
         self._program, self._job, self._folder = program, job, folder
         self._seeds, self._running = itertools.count(1), {}
         self._stalls, self._saved = Stalls(), set()
+        self._takes_over = False
 
     @property
     def has_struck(self):
-        return (self._folder / "struck").exists()
+        return faults.has_struck(self._folder)
 
     def run(self):
-        """Gives each day's results, by rank."""
+        """Gives each run's Ending."""
         try:
-            return [self._run_day(epochs) for epochs in self._program.days]
+            endings = [self._carry_out(run) for run in self._program.runs]
+            if self._program.misuse == "old_run":
+                endings[0].results.extend(self._carry_out_again(self._program.runs[0]))
+            return endings
         finally:
             self._stalls.end()
             self._kill_all()
 
-    def _run_day(self, epochs):
-        program, self._epochs = self._program, epochs
-        if program.operator and epochs[0]:
-            paceline.set_lr(OPERATORS_RATE, self._job)
-        late = None
-        if program.fault == "late" and not self.has_struck:
-            late = self._late_rank()
+    def _carry_out(self, run):
+        program = self._program
+        self._run, self._results, self._launches, self._misuse = run, [], [], None
+        data.write_files(program, run, self._folder)
+        boundary = math.inf
+        if program.operator and run.number:
+            boundary = paceline.set_lr(OPERATORS_RATE, self._job)["boundary"]
+        has_ended = self._launch_all()
+        if has_ended and program.launched_twice:
+            self._launch_all()
+        is_open = any(isinstance(it, Epochs) and it.is_left_open for it in run.units)
+        self._takes_over = is_open or not has_ended
+        return Ending(self._results, not has_ended, self._misuse, boundary)
+
+    def _carry_out_again(self, run):
+        self._run, self._results = run, []
+        self._launch_all()
+        return self._results
+
+    def _launch_all(self):
+        """Gives false if the run is cut short."""
+        program, run, late = self._program, self._run, None
+        is_due = program.fault in ("slow", "breach") or program.struck_statement <= run.last
+        is_due = is_due and program.fault and (program.fault == "slow" or not self.has_struck)
+        if program.fault == "late" and is_due:
+            late = program.workers - 1  # The others would only wait for rank 0.
+        victim = 0 if program.victim == late else program.victim
         for rank in range(program.workers):
             if rank != late:
-                is_struck = program.fault and (program.fault == "slow" or not self.has_struck)
-                self._start(rank, is_victim=is_struck and rank == self._victim(late))
+                self._start(rank, is_victim=bool(is_due) and rank == victim)
         began = counted_at = time.time()
         while self._running or late is not None:
-            if late is not None and (self.has_struck or not self._running):
+            idle = time.time() - max(began, last_push_time(self._folder))
+            if late is not None and (self.has_struck or idle > _LATE_SECONDS):
                 self._start(late)
                 (self._folder / "joined").touch()
                 late = None
-            wait([it.sentinel for it in self._running.values()], 0.01)
-            self._restart_the_dead()
+            wait([process.sentinel for process, _ in self._running.values()], 0.01)
+            if not all(self._tend(rank) for rank in list(self._running)):
+                self._kill_all()
+                return False
             if program.stalls:
                 self._stalls.advance()
-            if time.time() > max(began, last_push_time(self._folder)) + HANG_SECONDS:
+            if idle > HANG_SECONDS:
                 self._fail_as_hung()
             if time.time() > counted_at + HANG_SECONDS:
                 self._require_a_saved_push()
                 counted_at = time.time()
-        paths = [self._folder / f"{epochs[0]}-{rank}.pt" for rank in range(program.workers)]
-        return [torch.load(path) for path in paths]
-
-    def _late_rank(self):
-        """The others would only wait for rank 0."""
-        return self._program.workers - 1
-
-    def _victim(self, late):
-        return 0 if self._program.victim == late else self._program.victim
+        return True
 
     def _start(self, rank, is_victim=False):
-        launch = Launch(self._job, self._folder, self._epochs, rank, next(self._seeds), is_victim)
-        self._running[rank] = FORK.Process(target=_work, args=(self._program, launch))
-        self._running[rank].start()
+        options = is_victim, self._takes_over, self._misuse
+        launch = Launch(self._job, self._folder, self._run, rank, next(self._seeds), *options)
+        process = FORK.Process(target=work, args=(self._program, launch))
+        process.start()
+        self._running[rank] = process, launch
+        self._launches.append(rank)
 
-    def _restart_the_dead(self):
-        for rank in list(self._running):
-            code = self._running[rank].exitcode
-            if code == 0:
-                del self._running[rank]
-            elif code == -signal.SIGKILL and self._program.fault == "kill_all":
-                for each in self._kill_all():
-                    self._start(each)
-            elif code in (-signal.SIGKILL, _START_AGAIN):
-                self._start(rank)
-            else:
-                assert code is None, f"rank {rank} ended with {code}\n{self._log()}"
+    def _tend(self, rank):
+        """Gives false if the run goes no further."""
+        (process, launch), fault = self._running[rank], self._program.fault
+        code = process.exitcode
+        is_killed = code == -signal.SIGKILL
+        if code == 0:
+            self._results.append((rank, *torch.load(launch.outcome)))
+        if code == 0 or (is_killed and fault == "lost"):
+            del self._running[rank]
+        elif is_killed and fault == "abandoned":
+            return False
+        elif is_killed and fault == "kill_all":
+            self._misuse = self._program.misuse
+            for each in self._kill_all():
+                self._start(each)
+        elif is_killed or code == START_AGAIN:
+            self._start(rank)
+        elif code == REFUSED:
+            self._judge_refusal(rank, torch.load(launch.outcome))
+            return False
+        else:
+            assert code is None, f"rank {rank} ended with {code}\n{self._log()}"
+        return True
+
+    def _judge_refusal(self, rank, text):
+        """A legal program may only be refused a second launch that it could not resume."""
+        if self._program.is_illegal:
+            raise Refused(text)
+        has_unnamed_loop = any(it.word == "unnamed" for it in self._run.statements)
+        cure = "resumes_itself" if self._program.resumes else "resume=False"
+        may_refuse = has_unnamed_loop or not self._program.resumes
+        is_right = may_refuse and self._launches.count(rank) > 1 and re.search(cure, text)
+        assert is_right, f"rank {rank} was refused\n{self._log()}{text}"
 
     def _kill_all(self):
         running, self._running = self._running, {}
-        for process in running.values():
+        for process, _ in running.values():
             process.kill()
-        for process in running.values():
+        for process, _ in running.values():
             process.join()
         return list(running)
 
@@ -153,7 +168,7 @@ class Fleet:
             self._fail_as_hung()
 
     def _fail_as_hung(self):
-        for process in self._running.values():
+        for process, _ in self._running.values():
             os.kill(process.pid, signal.SIGUSR1)  # It prints where it is.
             time.sleep(0.2)
         raise AssertionError(f"ranks {list(self._running)} hang\n{self._log()}")

@@ -1,4 +1,4 @@
-"""The data, the model and the edits, which the script and the replay share."""
+"""The examples, the model, its optimizer and its edits, which the script and the replay share."""
 
 import math
 
@@ -9,19 +9,21 @@ from torch.optim import lr_scheduler as rates
 
 import paceline
 import paceline.torch as pt
-from programs.program import EPOCHS, ITEMS
 
-VOCABULARY, DIM = 30, 4
-CLIP_NORM, CLIP_VALUE, CLAMP = 0.05, 0.01, 0.25
+EXAMPLES, VOCABULARY, DIM = 251, 30, 4
+CLIP_NORM, CLIP_VALUE = 0.05, 0.01
 BUFFERS = {"seen": "sum", "level": "mean"}
+# Outside lockstep no weight can be replayed, so the model keeps count: of its examples, of its
+# edits, and of the examples that each edit came after.
+COUNTS = ("seen", "edits", "seen_by_edits")
 USER_INIT = paceline.Normal(0.5)
-# A batch that has the first is skipped, and in epoch 1 one that has the second overflows.
-SKIPPED_ITEM, OVERFLOWING_ITEM = 13, 40
+# A batch that has the first is skipped, and in every third loop one that has the second overflows.
+SKIPPED_ITEM, OVERFLOWING_ITEM = 13, 4
+OPERATORS_RATE, NEW_RATES_FACTOR = 0.004, 0.7
 
 _source = torch.Generator().manual_seed(0)
-IDS = torch.randint(VOCABULARY, (ITEMS, 4), generator=_source)
-CLICKS = torch.rand(ITEMS, generator=_source)
-OPERATORS_RATE, NEW_RATES_FACTOR = 0.004, 0.7
+IDS = torch.randint(VOCABULARY, (EXAMPLES, 4), generator=_source)
+CLICKS = torch.rand(EXAMPLES, generator=_source)
 
 
 class Model(nn.Module):
@@ -30,11 +32,8 @@ class Model(nn.Module):
         self.tags = nn.EmbeddingBag(VOCABULARY, DIM, mode="sum")
         self.norm = nn.BatchNorm1d(2 * DIM) if program.batch_norm else nn.Identity()
         self.hidden, self.out = nn.Linear(2 * DIM, 5), nn.Linear(5, 1)
-        # Under a bound nothing can be replayed, so the model itself keeps count: an item moves its
-        # row of `tally` in each epoch, and an edit counts itself and the rows that are unmoved.
-        self.tally = nn.Embedding.from_pretrained(torch.zeros(EPOCHS * ITEMS, 1), freeze=False)
-        self.register_buffer("edits", torch.zeros(1))
-        self.register_buffer("missed", torch.zeros(1))
+        self.edits, self.seen_by_edits = (nn.Parameter(torch.zeros(1), False) for _ in range(2))
+        self.register_buffer("constant", torch.zeros(1))  # No step changes it, so it has no table.
         self.has_buffers = program.buffers
         if self.has_buffers:
             self.register_buffer("seen", torch.zeros(1))
@@ -77,7 +76,7 @@ def make_model(program, seed, is_plain=False):
 
 
 def make_optimizer(program, model):
-    rows = [model.user.weight, model.tags.weight, model.tally.weight]
+    rows = [model.user.weight, model.tags.weight]
     tower = [it for part in (model.norm, model.hidden, model.out) for it in part.parameters()]
     if program.formula == "adam":
         groups = [{"params": rows, "lr": 0.02}, {"params": tower}]
@@ -88,32 +87,34 @@ def make_optimizer(program, model):
     return torch.optim.SGD([{"params": rows, "lr": 0.2}, {"params": tower, "momentum": 0.9}], 0.1)
 
 
-def name_new_rates(optimizer):
+def scale_rates(optimizer, factor):
     for group in optimizer.param_groups:
-        group["lr"] *= NEW_RATES_FACTOR
+        group["lr"] *= factor
 
 
-def make_scheduler(program, optimizer):
-    steps = EPOCHS * program.steps_per_epoch
+def make_scheduler(program, optimizer, period):
+    """Those that move by step come round again, so neighbouring steps always differ."""
     match program.schedule:
         case "warm_cosine":
             warm_up = rates.LinearLR(optimizer, 0.1, total_iters=3)
-            decay = rates.CosineAnnealingLR(optimizer, steps - 3)
+            decay = rates.CosineAnnealingWarmRestarts(optimizer, period, eta_min=0.002)
             return rates.SequentialLR(optimizer, [warm_up, decay], [3])
         case "cycle":
-            has_momentum = program.formula == "adam"
-            return rates.OneCycleLR(optimizer, 0.05, steps + 1, cycle_momentum=has_momentum)
+            low = [group["lr"] for group in optimizer.param_groups]
+            high, has_momentum = [2 * it for it in low], program.formula == "adam"
+            return rates.CyclicLR(optimizer, low, high, period, cycle_momentum=has_momentum)
         case "by_epoch":
-            return rates.StepLR(optimizer, 1, 0.5)
+            return rates.StepLR(optimizer, 1, period / 10)
         case "plateau":  # No epoch halves the loss, so each one after the first lowers the rate.
-            return rates.ReduceLROnPlateau(optimizer, patience=0, threshold=0.5, factor=0.3)
+            return rates.ReduceLROnPlateau(optimizer, patience=0, threshold=0.5, factor=period / 10)
     return None
 
 
-def loss_of(program, model, items, epoch):
-    loss = log_loss(model(IDS[items]), CLICKS[items])
-    loss = loss + 0.1 * model.tally(items + epoch * ITEMS).mean()
-    overflows = program.scaler and epoch == 1 and OVERFLOWING_ITEM in items
+def loss_of(program, model, items, loop, is_other_data):
+    """Each loop's items are other examples."""
+    examples = (items + 37 * loop.index + is_other_data) % EXAMPLES
+    loss = log_loss(model(IDS[examples]), CLICKS[examples])
+    overflows = program.scaler and loop.index % 3 == 1 and OVERFLOWING_ITEM in items
     return loss * math.inf if overflows else loss
 
 
@@ -125,11 +126,6 @@ def masked(gradient):
     return gradient.index_fill(1, torch.arange(0, gradient.shape[1], 2), 0)
 
 
-def begins_afresh(program, items):
-    """Whether the script clears the gradient before this batch."""
-    return program.forgets and sum(map(int, items)) % 5 < 2
-
-
 def validate(model):
     with torch.no_grad():
         loss = log_loss(model.eval()(IDS), CLICKS).item()
@@ -137,45 +133,20 @@ def validate(model):
     return loss
 
 
-def note_loss(state, loss):
-    """Early stopping. No epoch halves the loss, so the second is the first bad one."""
-    state["losses"] = [*state["losses"], loss]
-    state["bad"] += loss > state["best"] / 2
-    state["best"] = min(state["best"], loss)
-
-
-def first_state():
-    return {"losses": [], "best": math.inf, "bad": 0}
-
-
-def end_epoch(program, scheduler, state):
-    if program.schedule == "by_epoch":
-        scheduler.step()
-    elif program.schedule == "plateau":
-        scheduler.step(state["losses"][-1])
-
-
-def clamp(model):
-    model.out.weight.data.clamp_(-CLAMP, CLAMP)
-
-
-def decay(model, epoch):
-    model.tags.weight.data[3:20] *= 0.5
-    model.hidden.weight.data.mul_(0.9)
-    if model.is_user_whole:
-        model.user.weight.data.mul_(0.8)
+def edit(model, statement):
+    if statement.word == "load":
+        source = torch.Generator().manual_seed(statement.index)
+        rows = torch.randn(VOCABULARY, DIM, generator=source)
+        model.load_state_dict({"tags.weight": rows}, strict=False)
+    else:
+        model.tags.weight.data[3:20] *= 0.5
+        model.hidden.weight.data.mul_(0.9)
+        if model.is_user_whole:
+            model.user.weight.data.mul_(0.8)
     model.edits += 1
-    model.missed += (model.tally.weight.data[: (epoch + 1) * ITEMS] == 0).sum()
-
-
-def load(model, epoch):
-    rows = torch.randn(VOCABULARY, DIM, generator=torch.Generator().manual_seed(epoch))
-    model.load_state_dict({"tags.weight": rows, "edits": model.edits + 1}, strict=False)
-
-
-def edits_after(program, epoch):
-    chosen = [edit for edit in (decay, load) if program.edit in (edit.__name__, "both")]
-    return chosen if epoch < EPOCHS - 1 else []
+    model.constant += 1
+    if model.has_buffers:
+        model.seen_by_edits += model.seen
 
 
 def weights_of(model):

@@ -13,22 +13,30 @@ def die_with_parent():
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
 
-def failures(function, items, jobs):
-    """Calls it for each item in a process of its own, and gives those that it finds false."""
+def outcomes(function, items, jobs):
+    """Calls it for each item in a process of its own.
 
-    def call(item):
+    Yields each item as its call ends, with the result, or with None if the process died.
+    """
+
+    def call(item, sender):
         die_with_parent()
-        raise SystemExit(not function(item))
+        sender.send(function(item))
 
-    waiting, running, failed = list(items), {}, []
+    waiting, running = list(items), {}
     while waiting or running:
         while waiting and len(running) < jobs:
-            process = FORK.Process(target=call, args=(item := waiting.pop(0),))
+            receiver, sender = FORK.Pipe(duplex=False)
+            process = FORK.Process(target=call, args=(item := waiting.pop(0), sender))
             process.start()
-            running[process.sentinel] = process, item
-        for sentinel in wait(list(running)):
-            process, item = running.pop(sentinel)
+            sender.close()
+            running[receiver] = process, item
+        for receiver in wait(list(running)):
+            process, item = running.pop(receiver)
+            try:
+                result = receiver.recv()
+            except EOFError:
+                result = None
+            receiver.close()
             process.join()
-            if process.exitcode:
-                failed.append(item)
-    return failed
+            yield item, result
