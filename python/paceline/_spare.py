@@ -40,14 +40,18 @@ class Spares:
         self._containers: dict[int, Any] = {}
         self._copies: dict[int, Any] = {}
         self._arrays = 0
+        self._devices: set[Any] = set()  # Whose tensors the copy has met.
         self.shares_iterator = False  # The latest copy does, with its batch.
 
     def of(self, batch: Any) -> Any:
         self.shares_iterator = False
         try:
-            return self._copied(batch, 0)
+            spare = self._copied(batch, 0)
+            for device in self._devices if self._of_buffers else ():
+                _await_streams(device)  # Before the source refills its buffer, on any of them.
+            return spare
         finally:
-            self._copies = {}
+            self._copies, self._devices = {}, set()
             self._containers_before, self._containers = self._containers, {}
             if self._met or self._before:
                 self._before, self._met = self._met, weakref.WeakValueDictionary()
@@ -85,7 +89,7 @@ class Spares:
             spare = self._copy_array(np.asarray(value), depth).data
         elif isinstance(value, _class("torch", "Tensor")):
             self._arrays += 1
-            spare = value.detach().clone().requires_grad_(value.requires_grad)
+            spare = self._copy_tensor(value)
         elif isinstance(value, tuple):
             members = [self._copied(each, depth) for each in value]
             if any(new is not old for new, old in zip(members, value, strict=True)):
@@ -122,6 +126,13 @@ class Spares:
             spare = record if self._arrays > arrays else value
         return spare
 
+    def _copy_tensor(self, tensor: Any) -> Any:
+        """Its values may still be on their way, on a stream that only the loop's body waits for."""
+        if not tensor.is_cpu and tensor.device not in self._devices:
+            self._devices.add(tensor.device)
+            _await_streams(tensor.device)
+        return tensor.detach().clone().requires_grad_(tensor.requires_grad)
+
     def _copy_array(self, array: Any, depth: int) -> Any:
         if not (array.flags.writeable or array.dtype == object or self._of_buffers):
             return array
@@ -144,6 +155,13 @@ class Spares:
     def _copy_attributes(self, value: Any, spare: Any, depth: int) -> None:
         for name, each in _attributes_of(value).items():
             object.__setattr__(spare, name, self._copied(each, depth))
+
+
+def _await_streams(device: Any) -> None:
+    accelerators = sys.modules["torch"].accelerator
+    present = accelerators.current_accelerator()
+    if present is not None and present.type == device.type:
+        accelerators.synchronize(device)
 
 
 def is_standard(value: object) -> bool:
