@@ -3,10 +3,11 @@
 import ctypes
 import hashlib
 import os
+import sys
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -58,6 +59,15 @@ class Pass:
         )
 
 
+class PassCount(NamedTuple):
+    """Where a pass stands, by what all workers have saved."""
+
+    items: int
+    saved: int  # Of those.
+    examples: int  # Only over files, whose items may be bytes.
+    steps: int  # Releases before 0.10.0 counted none.
+
+
 def check_seed(shuffle: int | None) -> None:
     if isinstance(shuffle, bool):
         raise InvalidArgument(f"shuffle takes a seed or None, not {shuffle}")
@@ -90,7 +100,7 @@ def describe_pass(shared: Pass, per_step: int, ahead: int) -> NativePass:
 
 
 def fingerprint(*data: ArrayLike | os.PathLike[str]) -> str:
-    """A hash for Pass(fingerprint=...) of arrays, and of the contents of files given as Paths."""
+    """A hash for Pass(fingerprint=...) of arrays or tensors, and of files given as Paths."""
     whole = hashlib.sha256()
     for part in data:
         whole.update(_hash_file(part) if isinstance(part, os.PathLike) else _hash_array(part))
@@ -110,9 +120,28 @@ def _hash_array(given: ArrayLike) -> bytes:
         raise InvalidArgument(
             f"write Path({given!r}) to hash that file, or give Pass the text as it is"
         )
-    array = np.asarray(given)
+    array = np.asarray(_on_host(given))
     if array.dtype.hasobject:
         raise InvalidArgument("a fingerprint takes arrays of numbers or text, not of objects")
     digest = hashlib.sha256(f"{array.dtype.str}{array.shape}".encode())
     digest.update(np.ascontiguousarray(array).reshape(-1).view(np.uint8).data)
     return digest.digest()
+
+
+def _on_host(given: Any) -> Any:
+    """NumPy takes no tensor that is on a device, has a gradient, or is of a type that it lacks."""
+    if (torch := sys.modules.get("torch")) is None:
+        return given
+    if isinstance(given, list | tuple) and any(
+        issubclass(it, torch.Tensor | list | tuple) for it in set(map(type, given))
+    ):
+        return [_on_host(it) for it in given]
+    if not isinstance(given, torch.Tensor):
+        return given
+    if given.layout != torch.strided or given.is_nested or given.is_meta:
+        raise InvalidArgument(
+            "a fingerprint takes only dense tensors that hold values. Give a sparse or nested "
+            "one's parts, as in fingerprint(it.indices(), it.values())"
+        )
+    is_narrow = given.is_floating_point() and given.itemsize < 4 and given.dtype != torch.float16
+    return (given.float() if is_narrow else given).numpy(force=True)

@@ -31,6 +31,7 @@ pb::Command::JoinPass Describe(const Worker::State& worker, const Pass& pass) {
   if (pass.shuffle) join.set_shuffle(*pass.shuffle);
   if (pass.listing) join.set_listing_hash(pass.listing->state().hash);
   join.set_want(pass.ahead);
+  join.set_until(pass.until);
   if (HasUnnamedData(pass)) join.set_first_member(worker.first_member);
   return join;
 }

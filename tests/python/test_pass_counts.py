@@ -9,7 +9,7 @@ def test_a_finished_pass_over_files_tells_its_examples_also_to_a_late_worker(up,
     cluster, files = up(), paceline.FilePass("p", tmp_path / "data", 64)
     for name in "trains", "comes late":
         with cluster.connect(name) as worker:
+            assert worker._pass_count("another") == (0, 0, 0, 0)
             for step, batch in worker.steps(files):
-                assert worker._finished_examples == 0
                 step.push(examples=len(batch))
-            assert worker._finished_examples == 250
+            assert worker._pass_count("p") == (250, 250, 250, 4)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/protocol/ledger/pass_limit.h"
 #include "core/protocol/ledger/pass_queue.h"
 
 namespace paceline {
@@ -125,6 +126,16 @@ bool PassShare::Joined() const {
          job_.ledger.worker().pass() == join_.name();
 }
 
+bool PassShare::IsAtLimit() const {
+  return join_.until() > 0 && job_.ledger.pass_steps() >= join_.until();
+}
+
+bool PassShare::IsOutOfPermits() const {
+  const pb::LedgerView& view = job_.ledger;
+  return join_.until() > 0 &&
+         FreePermits(join_.until(), view.pass_steps(), view.pass_permits()) == 0;
+}
+
 // It may name the very data that the rollback was to undo.
 bool PassShare::ListingIsOutdated() const {
   return chosen() && listing_ != nullptr && job_.ledger.rolled_back_at() != listed_after_;
@@ -132,14 +143,15 @@ bool PassShare::ListingIsOutdated() const {
 
 bool PassShare::Done() const {
   return ListingIsOutdated() || finished_at_ > job_.ledger.rolled_back_at() ||
-         (Joined() && job_.ledger.pass_unsaved() == 0);
+         (Joined() && (job_.ledger.pass_unsaved() == 0 || IsAtLimit()));
 }
 
 bool PassShare::OutOfItems() const {
   const pb::LedgerView& view = job_.ledger;
   const bool in_pass = Joined() || (admitted_ && view.worker().state() == pb::WorkerRecord::PARKED);
-  return in_pass && view.worker().share().empty() && view.pass_unclaimed() == 0 &&
-         view.pass_unsaved() > 0;
+  return in_pass && view.worker().share().empty() &&
+         (view.pass_unclaimed() == 0 || IsOutOfPermits()) && view.pass_unsaved() > 0 &&
+         !IsAtLimit();
 }
 
 bool PassShare::PrepareOffer(const Unsaved& unsaved) {
@@ -154,6 +166,8 @@ bool PassShare::PrepareOffer(const Unsaved& unsaved) {
   // Even the pass's last short batch waits, since a laggard may yet give items back. An earlier
   // step's commit would then round this share up to whole batches, and leave two more short ones.
   if (unsaved.steps > 0 && free < batch_ + FairlyAhead(job_, ahead_)) return false;
+  const bool may_lack_permit = join_.until() > 0 && job_.ledger.worker().permits() <= unsaved.steps;
+  if (unsaved.steps > 0 && may_lack_permit) return false;
   Offer(batch_, unsaved);
   return true;
 }
@@ -194,7 +208,7 @@ bool PassShare::TryExtendOffer(uint64_t items, const Unsaved& unsaved, bool may_
   const Ranges& share = job_.ledger.worker().share();
   const uint64_t offered = OfferedItems() + items;
   if (!asked && CountItems(share) < unsaved.items_used + offered &&
-      job_.ledger.pass_unclaimed() > 0) {
+      job_.ledger.pass_unclaimed() > 0 && !(share.empty() && IsOutOfPermits())) {
     pb::Command command;
     pb::Command::JoinPass& join = *command.mutable_join_pass() = join_;
     join.set_extend(true);
@@ -234,12 +248,16 @@ void PassShare::FillStep(pb::Step& step, uint64_t items_used, size_t unsaved_ste
   use.set_want(step.bound() == kLockstep
                    ? step_items + std::min(ahead, MostAheadInLockstep(job_, step_items))
                    : step_items * (unsaved_steps + 2) + ahead);
+  if (join_.until() > 0) {
+    use.set_until(join_.until());
+    use.set_want_permits(step.bound() == kLockstep ? 1 : unsaved_steps + 2);
+  }
   // It may have claimed ahead before the others came.
   const bool hoards = ahead_ > 0 && job_.ledger.live_workers() > 1 &&
                       ItemsIn(held_) > kMostBatchesLeftOver * batch_ + items_used;
   const bool declines = (listing_ != nullptr || declines_) && items_used == 0 && !offer_.empty();
   use.set_release(((lagging || hoards) && items_used > 0 && unclaimed == 0) ||
-                  (declines && unclaimed == 0));
+                  (lagging && items_used > 0 && IsOutOfPermits()) || (declines && unclaimed == 0));
 }
 
 void PassShare::CountExamples(pb::Step& step, Examples examples) const {

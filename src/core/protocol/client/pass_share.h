@@ -45,7 +45,8 @@ class PassShare {
   const std::string& name() const { return join_.name(); }
   // Why the ledger refused the pass, if it did.
   const std::string& error() const { return error_; }
-  // Whether every item of the pass is saved, or a rollback has outdated its listing.
+  // Whether every item of the pass is saved, it has the steps that the loop ends at, or a rollback
+  // has outdated its listing.
   bool Done() const;
   // The ledger's answer, if the pass was done before this worker came to it.
   const std::optional<pb::Outcome>& finished_earlier() const { return finished_earlier_; }
@@ -57,7 +58,7 @@ class PassShare {
   uint64_t new_parts() const { return new_parts_; }
   // What the ledger had to say about that listing, once.
   std::string TakeNotice() { return std::exchange(notice_, {}); }
-  // Whether all that is left of the pass is in other workers' hands.
+  // Whether all that is left for the loop is in other workers' hands.
   bool OutOfItems() const;
 
   // False if the worker should wait for a commit, which may bring it more items.
@@ -96,6 +97,8 @@ class PassShare {
   }
   void SeekUsers();
   bool Joined() const;
+  bool IsAtLimit() const;
+  bool IsOutOfPermits() const;  // Its workers hold all that the limit leaves.
   bool ListingIsOutdated() const;
   bool AwaitsExtension();
   void Offer(uint64_t items, const Unsaved& unsaved);

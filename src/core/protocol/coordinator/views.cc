@@ -61,6 +61,8 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
   view.set_pass_unclaimed(pass == nullptr ? 1 : CountItems(pass->unclaimed()));
   if (pass == nullptr) return;
   view.set_pass_saved(pass->saved());
+  view.set_pass_steps(pass->steps());
+  view.set_pass_permits(pass->permits());
   if (pass->has_examples()) view.set_pass_examples(pass->examples());
   *view.mutable_parts() = PartsOf(*pass, worker->share());
 }

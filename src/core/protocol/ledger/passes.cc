@@ -7,6 +7,7 @@
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/ledger/named_files.h"
 #include "core/protocol/ledger/pass_files.h"
+#include "core/protocol/ledger/pass_limit.h"
 #include "core/protocol/ledger/pass_parts.h"
 
 namespace paceline {
@@ -110,6 +111,24 @@ pb::PassRecord NewPass(const pb::Command::JoinPass& join) {
   return pass;
 }
 
+pb::PassUse FirstUse(const pb::Command::JoinPass& join) {
+  pb::PassUse use;
+  use.set_want(join.want());
+  use.set_batch(join.batch());
+  use.set_until(join.until());
+  use.set_want_permits(1);
+  return use;
+}
+
+pb::PassCount CountOf(const pb::PassRecord& pass) {
+  pb::PassCount count;
+  count.set_items(pass.items());
+  count.set_saved(pass.saved());
+  count.set_examples(pass.examples());
+  count.set_steps(pass.steps());
+  return count;
+}
+
 // Nobody was in it when it was forgotten, so each item is saved or unclaimed.
 bool IsWhole(const pb::PassRecord& pass) {
   uint64_t next = 0;
@@ -138,6 +157,8 @@ std::optional<pb::Outcome> Ledger::TurnAway(const pb::Command::JoinPass& join) c
   const std::string mismatch = pass == nullptr ? "" : MismatchOf(*pass, join);
   if (!is_known && pass != nullptr && (pass->name() != join.name() || !IsWhole(*pass))) {
     outcome.set_error(fmt::format("the archive's record of pass '{}' is damaged", join.name()));
+  } else if (join.survey().counts()) {
+    if (pass != nullptr) *outcome.mutable_pass_count() = CountOf(*pass);
   } else if (!mismatch.empty()) {
     outcome.set_error(mismatch);
   } else if (join.has_survey()) {
@@ -205,7 +226,7 @@ void Ledger::JoinPass(const pb::Command::JoinPass& join, pb::Outcome& outcome) {
     pass->set_last_member(state_.last_member());
   }
   if (!UnderFirstRules()) worker.set_pass_sequence(outcome.sequence());
-  TopUpShare(*pass, *worker.mutable_share(), join.want(), live_.size(), join.batch());
+  TopUp(*pass, worker, FirstUse(join), live_.size());
 }
 
 pb::PassRecord& Ledger::AddPass(const pb::Command::JoinPass& join) {
@@ -299,6 +320,9 @@ void Ledger::UsePass(pb::WorkerRecord& worker, const pb::PassUse& use) {
   for (const pb::Part& part : use.hashed()) NoteDigests(*pass, part);
   if (pass->last_member() != 0) pass->set_last_member(state_.last_member());
   CountExamples(*pass, use);
+  if (state_.rules() >= kRulesWithPassSteps) CountStep(*pass, worker, use);
+  if (use.used() > 0 && use.until() > 0 && pass->steps() == use.until())
+    pass_finished_at_ = version();
   SaveItems(*pass, *worker.mutable_share(), use.used());
   if (!was_finished) NoteIfFinished(*pass);
   if (DeclinesShare(use)) {
@@ -310,10 +334,11 @@ void Ledger::UsePass(pb::WorkerRecord& worker, const pb::PassUse& use) {
     if (heir == live_.end()) return;
     Live(record(*heir).member()).mutable_share()->MergeFrom(worker.share());
     worker.clear_share();
+    ReturnPermits(*pass, worker);
   } else if (use.release()) {
     GiveBackShare(*pass, worker);
   } else {
-    TopUpShare(*pass, *worker.mutable_share(), use.want(), live_.size(), use.batch());
+    TopUp(*pass, worker, use, live_.size());
   }
 }
 
@@ -334,6 +359,7 @@ void Ledger::LeavePass(pb::WorkerRecord& worker) {
 
 void Ledger::GiveBackShare(pb::PassRecord& pass, pb::WorkerRecord& worker) {
   ReturnShare(pass, *worker.mutable_share());
+  ReturnPermits(pass, worker);
   if (!UnderFirstRules()) MergeRanges(*pass.mutable_unclaimed());
 }
 

@@ -227,6 +227,7 @@ void Ledger::BeginRollback(const pb::Command::Restore& restore, RoundEffect& eff
     if (!HasGone(worker)) Dismiss(worker);
     worker.clear_pass();
     worker.clear_share();
+    worker.clear_permits();
     worker.clear_cursor();
     worker.clear_trained_below();
     worker.clear_trained_by();
@@ -291,6 +292,7 @@ void Ledger::TakeOver(const pb::LedgerState& saved, RoundEffect& effect) {
   state_.set_last_member(std::max(state_.last_member(), saved.last_member()));
   for (pb::PassRecord& pass : *state_.mutable_passes()) {
     pass.set_since_version(version());
+    pass.clear_permits();
     if (pass.last_member() != 0) pass.set_last_member(state_.last_member());
   }
 }
