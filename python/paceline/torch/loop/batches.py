@@ -7,7 +7,7 @@ from typing import Any
 
 from paceline._errors import PushRefused, Unavailable
 from paceline.torch.loop.loop import Loop
-from paceline.torch.loop.source import Plan
+from paceline.torch.loop.plan import Plan
 from paceline.torch.tables.intercept import uncompiled
 
 Begin = Callable[[Plan, bool], Loop]

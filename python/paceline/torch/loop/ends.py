@@ -1,24 +1,68 @@
-"""Declared ranks end a loop over their own batches together."""
+"""Declared ranks begin and end a loop over their own batches together. A pass needs no meeting."""
 
-from paceline.torch.loop.rig import Rig
+from collections.abc import Callable
+
+from paceline.torch.state.course import Course
 from paceline.torch.state.meeting import Meeting
 
 
 class Ends:
-    def __init__(self, rig: Rig) -> None:
-        course = rig.course
-        self._rig, self._loops = rig, 0
-        self._meeting = Meeting(course.records, course.in_run("ends of loops"), course.rank)
+    """They wait for each other while they live. `awaited` gives ranks to wait for even if dead."""
+
+    def __init__(
+        self, course: Course, place: str, awaited: Callable[[], list[int]] | None = None
+    ) -> None:
+        self._records, self._awaited, self._number = course.records, awaited, 0
+        self._meeting = Meeting(course.records, place, course.rank)
+        self._is_declared = course.workers > 1 and course.rank in range(course.workers)
 
     def begin(self) -> None:
-        """Ranks that wait for this one then give up their clocks."""
-        if self._rig.workers > 1:
-            self._meeting.come_to(self._loops)
-        self._loops += 1
+        self._wait_at(self._number)
 
-    def meet(self, has_stepped: bool) -> None:
-        rig, worker, ticket = self._rig, self._rig.worker, self._rig.mirror.ticket
-        if ticket is not None and has_stepped and not worker.stopped:
-            ticket.wait(rig.course.records.timeout)  # A drop can no longer be repeated.
-        if rig.workers > 1 and not worker.stopped and not worker._has_left:
-            self._meeting.wait_at(self._loops, lambda: worker.stopped, needed_seats=rig.workers)
+    def leave(self) -> None:
+        """At a break that ends the loop for good. It does not wait."""
+        if self._meets():
+            self._meeting.come_to(self._number + 1)
+
+    def finish(self) -> None:
+        self._wait_at(self._number + 1)
+        self._release()
+
+    def _release(self) -> None:
+        if self._meets():
+            self._meeting.leave()
+
+    def _meets(self) -> bool:
+        return self._is_declared and not self._records.worker._has_left
+
+    def _wait_at(self, number: int, **needs: object) -> None:
+        records, awaited = self._records, self._awaited
+        if not self._meets() or records.worker.stopped:
+            return
+        if awaited is None:
+            self._meeting.wait_at(number, lambda: records.worker.stopped, **needs)
+            return
+
+        def is_needless() -> bool:
+            if records.worker.rolled_back_at > records.since:
+                raise records.rolled_back("the end of this rank's batches")
+            return records.worker.stopped or not awaited()
+
+        self._meeting.wait_at(number, is_needless, needed_ranks=awaited())
+
+
+class UnnamedEnds(Ends):
+    """No restart comes to these loops, so a dead rank is not awaited, but a late one is.
+
+    The ranks keep their seats from each of these loops to the next.
+    """
+
+    def __init__(self, course: Course, earlier: int) -> None:
+        super().__init__(course, course.in_run("batches with no name"))
+        self._number, self._ranks = 2 * earlier, 0 if earlier else course.workers
+
+    def begin(self) -> None:
+        self._wait_at(self._number, needed_seats=self._ranks)
+
+    def _release(self) -> None:
+        return

@@ -1,0 +1,156 @@
+"""A rank's own source, whose state_dict() each step saves. See journal/stateful-sources.md."""
+
+import base64
+import hashlib
+import logging
+import zlib
+from collections.abc import Iterator
+from typing import Any
+
+from torch.utils.data import IterableDataset
+
+from paceline._conditions import Atom, Condition
+from paceline._errors import InvalidArgument
+from paceline.torch.model.encoding import decode, encode, require_readable
+from paceline.torch.state.course import Course
+
+_CURSOR_BYTES, _TAG_BYTES = 16 * 1024, 16
+
+
+def is_stateful(batches: Any) -> bool:
+    return hasattr(batches, "state_dict") and hasattr(batches, "load_state_dict")
+
+
+def require_restorable(source: Any, course: Course) -> None:
+    data = getattr(source, "dataset", None)
+    if isinstance(data, IterableDataset) and not is_stateful(data):
+        raise InvalidArgument(
+            "give the IterableDataset state_dict() and load_state_dict(). Without them a "
+            "StatefulDataLoader skips batches at its second restart"
+        )
+    if getattr(source, "num_workers", 0) and not getattr(source, "in_order", True):
+        raise InvalidArgument("a loader's state is right only with in_order=True")
+    if not course.records.worker._is_named:
+        raise InvalidArgument(
+            "a source's state is saved under its worker's name: write connect(name=f'rank{rank}')"
+        )
+    if course.rank is None and course.workers > 1:
+        raise InvalidArgument(
+            f"a source with state_dict() is one rank's own, and there are {course.workers} "
+            "workers. Give each its Optimizer(..., rank=), or share a pass among them"
+        )
+    if (course.rank or 0) >= course.workers:
+        raise InvalidArgument(
+            f"nobody would wait for the batches of rank {course.rank}, since the script has "
+            f"{course.workers} as its number of ranks. Say how many: Optimizer(..., workers=N)"
+        )
+
+
+class Stateful(Iterator[tuple[Any, bytes]]):
+    """One loop over it. Each batch comes with a cursor, which holds the state after that batch.
+
+    A worker has one cursor, and may have several sources. So a record holds each source's state
+    between loops, and another says which loop has the cursor.
+    """
+
+    def __init__(self, source: Any, course: Course, label: str, place: str) -> None:
+        """`label` names the source, and `place` this loop."""
+        self._source, self._label, self._place = source, label, place
+        self._tag = hashlib.sha256(repr((label, place)).encode()).hexdigest()[:_TAG_BYTES]
+        self._records, self._rank, self._ranks = course.records, course.rank or 0, course.workers
+        self._worker = course.records.worker
+        self._state = f"state of {label} on rank {self._rank}"
+        self._holder = f"holder of the cursor of {self._worker.name}"
+        self._batches: Iterator[Any] = iter(())
+        self._has_ended = self._has_failed = False
+
+    def begin(self) -> None:
+        """Puts the source where its last saved step has left it."""
+        records, first = self._records, self._saved_state()
+        require_readable(f"the state of {self._label}", zlib.decompress(first))
+        self._require_same_workers()
+        self._has_ended = self._rank not in self.awaited_ranks()
+        if self._has_ended:
+            note = "rank %d has finished %s, so that loop trains nothing"
+            logging.getLogger("paceline").warning(note, self._rank, self._place)
+            return
+        self._take_cursor()
+        if (saved := records.get(self._state)) is None:
+            records.put(self._state, _as_text(first))
+        else:
+            self._source.load_state_dict(decode(zlib.decompress(base64.b64decode(saved))))
+        self._batches = iter(self._source)
+
+    def __next__(self) -> tuple[Any, bytes]:
+        had_failed, self._has_failed = self._has_failed, True
+        if had_failed:  # It may have lost a batch, and a generator would seem to have run out.
+            raise InvalidArgument(f"{self._label} has raised an error: begin another loop over it")
+        try:
+            drawn = next(self._batches), self._tag.encode() + self._saved_state()
+        except StopIteration:
+            self._has_failed = False
+            raise
+        self._has_failed = False
+        return drawn
+
+    def end(self) -> None:
+        """Once all is saved. A source that has run out may be ready for its next epoch."""
+        if not self._has_ended:
+            state, end = _as_text(self._saved_state()), self._end_of(self._rank)
+            self._put({self._state: state, end: True, self._holder: None})
+            self._has_ended = True
+
+    def awaited_ranks(self) -> list[int]:
+        """Those that have yet to end this loop."""
+        ended = self._records.get_each([self._end_of(it) for it in range(self._ranks)])
+        return [it for it in range(self._ranks) if self._end_of(it) not in ended]
+
+    def _require_same_workers(self) -> None:
+        records, name = self._records, self._worker.name
+        if (ranks := records.put_once(f"ranks of {self._label}", self._ranks)) != self._ranks:
+            raise InvalidArgument(
+                f"{self._label} began on {ranks} ranks, and this launch has {self._ranks}. Each "
+                "has a place in its own data, so launch as many, or begin anew under another name"
+            )
+        first = records.put_once(f"worker of {self._label} on rank {self._rank}", name)
+        if first != name:
+            raise InvalidArgument(
+                f"{self._label} is saved under worker {first!r}, and this is {name!r}. A restart "
+                "needs the same connect(name=). Several workers need rank= and workers="
+            )
+
+    def _take_cursor(self) -> None:
+        """If a loop was left unfinished, its state first moves from the cursor to its record."""
+        cursor, last = self._worker.cursor or b"", self._records.get(self._holder)
+        own = {"tag": self._tag, "state": self._state, "found": zlib.crc32(cursor)}
+        if last is not None and cursor.startswith(last["tag"].encode()):
+            self._put({last["state"]: _as_text(cursor[_TAG_BYTES:]), self._holder: own})
+        elif last is None or last["found"] == own["found"]:
+            self._put({self._holder: own})
+        else:
+            raise InvalidArgument(
+                f"a step.push(cursor=) of worker {self._worker.name!r} has overwritten the "
+                f"{last['state']}. Roll the job back, or begin anew under other names"
+            )
+
+    def _saved_state(self) -> bytes:
+        state = zlib.compress(encode(self._source.state_dict()))
+        if len(state) > _CURSOR_BYTES - _TAG_BYTES:
+            raise InvalidArgument(
+                f"the state of {self._label} has {len(state)} bytes, and a step saves "
+                f"{_CURSOR_BYTES - _TAG_BYTES}. Keep a seed and a position in it, or write "
+                "shared=True for a map-style data set"
+            )
+        return state
+
+    def _put(self, values: dict[str, Any]) -> None:
+        records = self._records
+        atoms: list[Atom] = [it for each in values.items() for it in records.atoms(*each)]
+        records.assign(atoms, Condition(records.since, written=list(values)))
+
+    def _end_of(self, rank: int) -> str:
+        return f"end of {self._label} in {self._place} on rank {rank}"
+
+
+def _as_text(state: bytes) -> str:
+    return base64.b64encode(state).decode()
