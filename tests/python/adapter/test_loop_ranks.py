@@ -1,6 +1,5 @@
 """Ranks in lockstep get the result of one process on the joined batches."""
 
-import itertools
 import multiprocessing
 import os
 import pickle
@@ -17,6 +16,7 @@ from loop_support import (
     Model,
     a_pass,
     assert_job_has,
+    backward,
     before_steps,
     loss_of,
     on_ranks,
@@ -33,7 +33,6 @@ from torch.utils.data import DataLoader
 
 import paceline
 import paceline.torch as pt
-from paceline.torch.state.edits import NamedEdit
 
 JOINED = IDS[:32].split(8)
 
@@ -44,7 +43,7 @@ def in_pair(job, script, make=sgd, **options):
 
     def run(worker, rank):
         own = {name: it() if callable(it) else it for name, it in options.items()}
-        model, optimizer = wrap(worker, make, norm=False, rank=rank, **own)
+        model, optimizer = wrap(worker, make, norm=False, rank=rank, workers=2, **own)
         barrier.wait(60)
         return script(model, optimizer, rank, *[own["scaler"]] if "scaler" in own else [])
 
@@ -63,7 +62,8 @@ def two_optimizers(model):
 def test_unequal_batches_under_two_optimizers_and_their_schedulers(job):
     def script(model, optimizer, rank):
         schedulers = [optim.lr_scheduler.ExponentialLR(it, 0.5) for it in optimizer._inner]
-        for ids in optimizer.steps([each.split([3, 5])[rank] for each in JOINED]):
+        batches = [each.split([3, 5])[rank] for each in JOINED]
+        for ids in optimizer.steps(batches, scheduler=schedulers):
             optimizer.backward(loss_of(model, ids), len(ids))
             optimizer.step()
             for each in schedulers:
@@ -81,15 +81,12 @@ def test_unequal_batches_under_two_optimizers_and_their_schedulers(job):
 
 
 @pytest.mark.parametrize("between", ["nothing", "edit", "slow edit", "barrier"])
-def test_a_rank_with_fewer_batches_is_awaited_in_a_second_loop(job, between, monkeypatch):
-    own, is_made = threading.local(), NamedEdit.is_made
-    monkeypatch.setattr(NamedEdit, "is_made", lambda it: time.sleep(own.delay) or is_made(it))
-
+def test_a_rank_with_fewer_batches_is_awaited_in_a_second_loop(job, between):
     def script(model, optimizer, rank):
-        own.delay = rank * (between == "slow edit")  # On its way to the edit's barrier.
         optimizer.worker.barrier("loops", 0)
         train(model, optimizer, halves(rank)[2 * rank :])
         if "edit" in between:
+            time.sleep(rank * (between == "slow edit"))
             with optimizer.editing("decay"):
                 model.user.weight.data.mul_(0.5)
         elif between == "barrier":
@@ -98,14 +95,11 @@ def test_a_rank_with_fewer_batches_is_awaited_in_a_second_loop(job, between, mon
         clocks = []
         for ids in optimizer.steps(halves(rank)):
             clocks.append(optimizer.clock)
-            loss_of(model, ids).backward()
+            optimizer.backward(loss_of(model, ids), len(ids))
             optimizer.step()
         return clocks
 
-    longer, shorter = in_pair(job, script)
-    assert longer == [4, 5, 6, 7]
-    # Where nothing makes the ranks meet, each one's n-th batch is in the n-th step, as under DDP.
-    assert shorter == ([2, 3, 4, 5] if between == "nothing" else longer)
+    assert in_pair(job, script, run="day") == [[4, 5, 6, 7]] * 2
 
 
 @pytest.mark.parametrize("source", ["pass", "loader"])
@@ -120,15 +114,13 @@ def test_batches_weigh_as_their_examples(job, source):
 
 
 def test_ranks_whose_shares_end_amid_a_group_train_every_item(job):
-    """Each steps on every fourth batch, in passes of which it gets three or four."""
+    """Four batches make a step, in passes of which each rank gets three or four."""
 
     def script(model, optimizer, rank):
         for epoch in range(3):
-            count = itertools.count(1)
             for items in optimizer.steps(a_pass(f"epoch {epoch}"), accumulate=4):
                 (loss_of(model, IDS[items]) / 4).backward()
-                if next(count) % 4 == 0:
-                    optimizer.step()
+                optimizer.step()
             meeting.wait(60)
 
     meeting = threading.Barrier(2)
@@ -156,7 +148,7 @@ def at_twice_the_running_norm():
 def test_clipping_is_of_the_mean_with_its_rows(job, option, clip):
     def steps(model, optimizer, batches):
         for index, ids in enumerate(before_steps(model, optimizer, batches)):
-            (loss_of(model, ids) * 30 * (index == 2)).backward()
+            backward(optimizer, loss_of(model, ids) * 30 * (index == 2), len(ids), new_examples=False)
             yield
 
     in_pair(job, lambda model, it, rank: list(steps(model, it, halves(rank))), **option)
@@ -170,7 +162,7 @@ def test_clipping_is_of_the_mean_with_its_rows(job, option, clip):
 def test_a_skip_says_whether_it_is_for_everyone(job, everyone):
     def script(model, optimizer, rank):
         for index, ids in enumerate(optimizer.steps(halves(rank))):
-            loss_of(model, ids).backward()
+            optimizer.backward(loss_of(model, ids), len(ids))
             if (index, rank) != (1, 1):
                 optimizer.step()
                 continue
@@ -188,7 +180,8 @@ def scaled(model, optimizer, scaler, batches, overflows_at, unscales=False):
     for index, ids in enumerate(batches):
         scales.append(scaler.get_scale())
         optimizer.zero_grad()
-        scaler.scale(loss_of(model, ids) * (torch.inf if index == overflows_at else 1)).backward()
+        loss = loss_of(model, ids) * (torch.inf if index == overflows_at else 1)
+        backward(optimizer, scaler.scale(loss), len(ids))
         if unscales:
             scaler.unscale_(optimizer)
             scales += [
@@ -236,8 +229,6 @@ def test_a_scale_stays_through_a_group_whenever_the_script_updates_it(worker):
     model, optimizer = wrap(worker, lambda it: sgd(it.user), norm=False, scaler=scaler)
     batches = optimizer.steps(IDS[:32].split(4), accumulate=2)
     assert scaled(model, optimizer, scaler, batches, 2) == [4, 4, 8, 8, 4, 4, 8, 8, 16]
-    scaler.step(optimizer)  # On a rest, of which there is none.
-    scaler.update()
     theirs, plain = wrap(None, lambda it: sgd(it.user, 0.2), norm=False)
     train(theirs, plain, [JOINED[0], *JOINED[2:]])
     assert_job_has(worker.job, theirs)
@@ -288,7 +279,7 @@ def distributed_rank(job, store, rank):
     def train(batches, logs, group=None):
         dist.barrier()
         for _ in optimizer.steps(batches):
-            loss_of(model, IDS).backward()
+            optimizer.backward(loss_of(model, IDS), len(IDS))
             if logs:
                 dist.all_reduce(torch.ones(1), group=group)
             optimizer.step()
@@ -299,7 +290,7 @@ def distributed_rank(job, store, rank):
         wrapper = nn.parallel.DistributedDataParallel(Model())
         with pytest.raises(paceline.InvalidArgument, match="Take it off"):
             pt.Optimizer(sgd(wrapper), wrapper, worker)
-        model, optimizer = wrap(worker)
+        model, optimizer = wrap(worker, workers=2, resume=False)
         train(a_pass("quiet"), logs=False)
         train(JOINED, logs=True)
         both, alone = dist.new_group([0, 1]), [dist.new_group([each]) for each in range(2)]

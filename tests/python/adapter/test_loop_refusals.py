@@ -1,4 +1,4 @@
-"""A script that breaks rule 1 or 2 is told what to write, and its batch comes again."""
+"""A script that mishandles a batch or its gradient is told what to write, and its batch comes again."""
 
 from collections import defaultdict
 
@@ -45,7 +45,7 @@ def stepping_on_every_second_batch(model, optimizer, batches):
             optimizer.step()
 
 
-@breach("with that k", accumulate=2)
+@breach("on every batch", accumulate=2)
 def stepping_less_often_than_it_has_said(model, optimizer, batches):
     for index, items in enumerate(batches, 1):
         loss_of(model, IDS[items]).backward()
@@ -75,13 +75,13 @@ def rejecting_a_gradient_by_clearing_it(model, optimizer, batches):
         optimizer.zero_grad()
 
 
-@breach("only scores")
+@breach("over the loader itself")
 def only_scoring(model, optimizer, batches):
     with torch.no_grad():
         return [model(IDS[items]) for items in batches]
 
 
-@breach("keep a loss", accumulate=3)
+@breach("on every batch", accumulate=3)
 def summing_losses(model, optimizer, batches):
     sum(loss_of(model, IDS[items]) for items in batches).backward()
 
@@ -106,7 +106,7 @@ def stepping_before_backward(model, optimizer, batches):
         loss_of(model, IDS[items]).backward()
 
 
-@breach("no gradient", accumulate=2)
+@breach("on every batch", accumulate=2)
 def stepping_on_the_batch_before(model, optimizer, batches):
     for index, items in enumerate(batches):
         if index:
@@ -117,13 +117,12 @@ def stepping_on_the_batch_before(model, optimizer, batches):
 @breach("no loop is open")
 def stepping_after_a_break(model, optimizer, batches):
     for items in batches:
-        loss_of(model, IDS[items])
+        loss_of(model, IDS[items]).backward()
         break
-    model.top.weight.sum().backward()
     optimizer.step()
 
 
-@breach("over the loader itself")
+@breach("Only the same loop")
 def a_loop_within_a_loop(model, optimizer, batches):
     for items in batches:
         loss_of(model, IDS[items]).backward()
@@ -132,7 +131,7 @@ def a_loop_within_a_loop(model, optimizer, batches):
         optimizer.step()
 
 
-@breach("repeatable=True")
+@breach("leave the loop first")
 def a_named_edit_within_a_loop(model, optimizer, batches):
     for _ in batches:
         with optimizer.editing("halved"):

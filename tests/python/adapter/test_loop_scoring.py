@@ -1,43 +1,46 @@
-"""Skipped steps count for a schedule, unless their whole loop only scores."""
-
-import itertools
+"""Skipped steps count for a schedule. A loop that only scores has none, and no place in epochs."""
 
 import pytest
-from state_support import Crash, in_job, items, launch, on_ranks, roll_back, share_of, wrap
+import torch
+from state_support import Crash, Stateful, in_job, items, launch, on_ranks, roll_back, share_of, wrap
 from torch.optim.lr_scheduler import ExponentialLR, OneCycleLR
 
 import paceline
-
-any_schedule = pytest.mark.parametrize("schedule", [None, "run"])
 
 
 def places(model, optimizer, scheduler, batches, skips=0):
     """The scheduler's position in each step that trains."""
     seen = []
-    for at, batch in enumerate(optimizer.steps(batches)):
+    for at, batch in enumerate(optimizer.steps(batches, scheduler=scheduler)):
         if at < skips:
             optimizer.skip()
             continue
         seen.append(scheduler.last_epoch)
-        model(batch).backward()
+        optimizer.backward(model(batch), len(batch))
         optimizer.step()
         scheduler.step()
     return seen
 
 
-@any_schedule
-@pytest.mark.parametrize("end", ["whole", "break", "crash"])
+def score(model, optimizer, batches, skip=(), **options):
+    for batch in optimizer.steps(batches, **options):
+        with torch.no_grad():
+            model(batch)
+        optimizer.skip(**dict(skip))
+
+
+@pytest.mark.parametrize("crashes", [False, True])
 @pytest.mark.parametrize("source", ["own", "pass"])
-def test_a_loop_that_only_scores_moves_no_schedule(job, schedule, source, end):
+def test_a_loop_that_only_scores_moves_no_schedule(job, source, crashes):
     seen = []
-    for crashes in [True, False] if end == "crash" else [False]:
-        with launch(job, name="w", schedule=schedule) as (model, optimizer):
+    for crashes_now in [True, False] if crashes else [False]:
+        with launch(job, name="w") as (model, optimizer):
             scheduler = ExponentialLR(optimizer, 0.5)
             seen += places(model, optimizer, scheduler, items("first", 6))
-            held_out = optimizer.steps(items("held out") if source == "pass" else range(6))
-            for at, _ in enumerate(itertools.islice(held_out, 5 if end == "break" else None)):
+            held_out = items("held out") if source == "pass" else share_of(1)
+            for at, _ in enumerate(optimizer.steps(held_out, resumes_itself=source == "own")):
                 optimizer.skip()
-                if crashes and at == 4:
+                if crashes_now and at == 1:
                     optimizer.ticket.wait()
                     raise Crash
             assert optimizer.param_groups[0]["lr"] == 0.25
@@ -45,9 +48,23 @@ def test_a_loop_that_only_scores_moves_no_schedule(job, schedule, source, end):
     assert seen == list(range(5))
 
 
-@any_schedule
+@pytest.mark.parametrize("source", ["pass", "shared", "stateful"])
+def test_in_an_epoch_a_scored_batch_is_skipped_only_if_the_script_says_so(worker, source):
+    model, optimizer = wrap(worker)
+    batches = {
+        "pass": items("held out"),
+        "shared": torch.utils.data.DataLoader(range(6), 2),
+        "stateful": Stateful(share_of(0)),
+    }[source]
+    for _ in optimizer.epochs("run", 1):
+        with pytest.raises(paceline.InvalidArgument, match="over the loader itself"):
+            score(model, optimizer, batches, shared=source == "shared")
+        assert optimizer.ticket is None
+        score(model, optimizer, batches, {"everyone": False}, shared=source == "shared")
+
+
 @pytest.mark.parametrize(("source", "skips"), [("own", 2), ("pass", 2), ("pass", 3)])
-def test_what_one_rank_skips_at_the_start_of_a_loop_counts_for_all(job, schedule, source, skips):
+def test_what_one_rank_skips_at_the_start_of_a_loop_counts_for_all(job, source, skips):
     def script(model, optimizer, rank):
         scheduler, seen = ExponentialLR(optimizer, 0.5), []
         for name in "ab":
@@ -55,20 +72,19 @@ def test_what_one_rank_skips_at_the_start_of_a_loop_counts_for_all(job, schedule
             seen += places(model, optimizer, scheduler, batches, skips * rank * (name == "a"))
         return seen
 
-    seen = on_ranks(job, script, workers=2, schedule=schedule)
+    seen = on_ranks(job, script, workers=2)
     assert seen == [list(range(6)), list(range(skips, 6))]
 
 
-@any_schedule
 @pytest.mark.parametrize("saved_at", [0, 1, 2, 3])
 @pytest.mark.parametrize("source", ["own", "pass"])
 def test_skipped_first_steps_count_once_after_a_rollback(
-    job, worker, tmp_path, schedule, source, saved_at
+    job, worker, tmp_path, source, saved_at
 ):
-    model, optimizer = wrap(worker, schedule=schedule)
+    model, optimizer = wrap(worker)
     scheduler = ExponentialLR(optimizer, 0.5)
     batches = items("all") if source == "pass" else [[it] for it in range(0, 12, 2)]
-    for turn, batch in enumerate(optimizer.steps(batches)):
+    for turn, batch in enumerate(optimizer.steps(batches, scheduler=scheduler)):
         assert scheduler.last_epoch == batch[0] // 2
         if turn == saved_at:
             paceline.checkpoint(tmp_path / "saved", job)
@@ -85,19 +101,15 @@ def test_skipped_first_steps_count_once_after_a_rollback(
 
 @pytest.mark.parametrize("short", [0, 1])
 @pytest.mark.parametrize("epochs", [1, 3])
-def test_a_cycle_that_is_sized_for_a_shorter_rank_stays_at_its_end(job, short, epochs):
+def test_unequal_ranks_come_to_the_end_of_a_cycle_that_is_sized_for_their_mean(job, short, epochs):
     def script(model, optimizer, rank):
-        batches, rates = [[rank]] * (4 if rank == short else 6), []
-        steps = epochs * len(batches)
-        cycle = OneCycleLR(optimizer, 1, steps, anneal_strategy="linear", cycle_momentum=False)
+        cycle = OneCycleLR(optimizer, 1, epochs * 5, anneal_strategy="linear", cycle_momentum=False)
         for _ in optimizer.epochs("run", epochs):
-            for batch in optimizer.steps(batches, scheduler=cycle):
-                rates.append(optimizer.param_groups[0]["lr"])
-                model(batch).backward()
-                optimizer.step()
-        return rates[-1]
+            batches = Stateful([[rank]] * (4 if rank == short else 6))
+            seen = places(model, optimizer, cycle, batches)
+        return seen[-1], cycle.last_epoch
 
-    assert on_ranks(job, script, workers=2)[1 - short] == pytest.approx(1 / 25 / 1e4)
+    assert on_ranks(job, script, workers=2)[1 - short] == (epochs * 5 - 1, epochs * 5)
 
 
 @pytest.mark.parametrize("source", ["own", "pass"])
@@ -105,7 +117,7 @@ def test_scoring_may_go_past_a_schedules_end_but_training_may_not(worker, source
     model, optimizer = wrap(worker)
     cycle = OneCycleLR(optimizer, 1, 6, cycle_momentum=False)
     assert places(model, optimizer, cycle, items("all")) == list(range(6))
-    places(model, optimizer, cycle, items("held out") if source == "pass" else range(6), skips=6)
+    score(model, optimizer, items("held out") if source == "pass" else share_of(1))
     assert cycle.last_epoch == 6
     before = in_job(worker.job)
     with pytest.raises(ValueError, match="Tried to step"):

@@ -7,6 +7,7 @@ from functools import partial
 import pytest
 from state_support import (
     ROWS,
+    Stateful,
     in_job,
     in_threads,
     items,
@@ -23,7 +24,7 @@ from state_support import (
 from torch.optim.lr_scheduler import ExponentialLR
 
 import paceline
-from paceline.torch.state.attendance import Attendance
+from paceline.torch.state.meeting import Meeting
 
 
 @pytest.mark.parametrize("batches", [0, 1])
@@ -31,33 +32,31 @@ def test_a_rank_that_has_changed_no_weight_judges_the_whole_epoch(job, batches):
     def script(model, optimizer, rank):
         for _ in optimizer.epochs("run", 1):
             if rank == 0:
-                for batch in optimizer.steps(share_of(0)[:batches]):
+                for batch in optimizer.steps(Stateful(share_of(0)[:batches])):
                     model(batch).backward()
                     optimizer.skip(everyone=True)
             else:
-                train(model, optimizer, share_of(1))
+                train(model, optimizer, Stateful(share_of(1)))
             judged = rows_of(model)
         return judged
 
-    assert on_ranks(job, script) == [in_job(job)] * 2
+    assert on_ranks(job, script, workers=2) == [in_job(job)] * 2
     assert any(in_job(job))
 
 
-def test_ranks_end_a_loop_at_one_place_of_a_named_schedule(job):
-    def rest():
-        yield share_of(1)[0]
-        yield share_of(1)[1]
-        until_awaited(job, "w1")
-        yield share_of(1)[2]
-        yield from share_of(0)[1:]
+def test_ranks_end_an_epochs_loop_at_one_place_of_their_schedule(job):
+    class Late(Stateful):
+        def __iter__(self):
+            for batch in super().__iter__():
+                if self.position == 3:
+                    until_awaited(job, "w1")
+                yield batch
 
     def script(model, optimizer, rank):
         scheduler = ExponentialLR(optimizer, 0.5)
         for _ in optimizer.epochs("run", 1):
-            batches = rest() if rank else share_of(0)[:1]
-            for batch in optimizer.steps(batches, scheduler=scheduler, schedule="run"):
-                model(batch).backward()
-                optimizer.step()
+            batches = Late(share_of(1) + share_of(0)[1:]) if rank else Stateful(share_of(0)[:1])
+            train(model, optimizer, batches, scheduler=scheduler)
             place = scheduler.last_epoch
         return place
 
@@ -80,13 +79,13 @@ def test_a_worker_that_is_stopped_before_its_epoch_hears_how_that_ended(job):
 
 
 def test_a_rank_does_not_wait_for_itself_after_a_rollback(job, worker, tmp_path, monkeypatch):
-    def come_and_roll_back(*given):
+    def join_and_roll_back(meeting):
         paceline.checkpoint(tmp_path / "before", job)
-        come_to(*given)
+        join(meeting)
         roll_back(job, tmp_path / "before", worker)
 
-    come_to = Attendance.come_to
-    monkeypatch.setattr(Attendance, "come_to", come_and_roll_back)
+    join = Meeting.join
+    monkeypatch.setattr(Meeting, "join", join_and_roll_back)
     _, optimizer = wrap(worker, rank=0)
     with pytest.raises(paceline.RolledBack):
         list(optimizer.epochs("run", 1, {"best": 1}))

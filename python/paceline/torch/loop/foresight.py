@@ -6,7 +6,7 @@ from typing import Any
 from paceline._packed import Packed
 from paceline.torch.model.mirror import Mirror
 from paceline.torch.tables.forecast import Forecast
-from paceline.torch.tables.lookups import Lookup
+from paceline.torch.tables.lookups import Lookup, keys_to_read
 
 
 class Foresight:
@@ -30,7 +30,7 @@ class Foresight:
 
     def ids_of(self, batch: Any) -> Packed:
         """For a batch that has yet to begin. The copy leaves the one in hand undisturbed."""
-        return Packed.join([it.ids for it in copy.copy(self._forecast).begin(batch)]).merged()
+        return keys_to_read(copy.copy(self._forecast).begin(batch))
 
     def _note(self, lookup: Lookup) -> None:
         self._forecast.take(lookup)
