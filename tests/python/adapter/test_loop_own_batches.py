@@ -91,7 +91,13 @@ def test_a_short_rank_ends_with_all_steps_and_the_same_rate(job, mode, way):
 
     def script(model, optimizer, rank):
         scheduler = ExponentialLR(optimizer, 1)
-        train(model, optimizer, Slow([]) if rank else Stateful(ALL[:1]), scheduler=scheduler, **WAYS[way])
+        train(
+            model,
+            optimizer,
+            Slow([]) if rank else Stateful(ALL[:1]),
+            scheduler=scheduler,
+            **WAYS[way],
+        )
         return rows_of(model), scheduler.last_epoch
 
     paceline.set_mode(mode, job)

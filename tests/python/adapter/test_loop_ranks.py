@@ -148,7 +148,9 @@ def at_twice_the_running_norm():
 def test_clipping_is_of_the_mean_with_its_rows(job, option, clip):
     def steps(model, optimizer, batches):
         for index, ids in enumerate(before_steps(model, optimizer, batches)):
-            backward(optimizer, loss_of(model, ids) * 30 * (index == 2), len(ids), new_examples=False)
+            backward(
+                optimizer, loss_of(model, ids) * 30 * (index == 2), len(ids), new_examples=False
+            )
             yield
 
     in_pair(job, lambda model, it, rank: list(steps(model, it, halves(rank))), **option)

@@ -2,7 +2,17 @@
 
 import pytest
 import torch
-from state_support import Crash, Stateful, in_job, items, launch, on_ranks, roll_back, share_of, wrap
+from state_support import (
+    Crash,
+    Stateful,
+    in_job,
+    items,
+    launch,
+    on_ranks,
+    roll_back,
+    share_of,
+    wrap,
+)
 from torch.optim.lr_scheduler import ExponentialLR, OneCycleLR
 
 import paceline
@@ -78,9 +88,7 @@ def test_what_one_rank_skips_at_the_start_of_a_loop_counts_for_all(job, source, 
 
 @pytest.mark.parametrize("saved_at", [0, 1, 2, 3])
 @pytest.mark.parametrize("source", ["own", "pass"])
-def test_skipped_first_steps_count_once_after_a_rollback(
-    job, worker, tmp_path, source, saved_at
-):
+def test_skipped_first_steps_count_once_after_a_rollback(job, worker, tmp_path, source, saved_at):
     model, optimizer = wrap(worker)
     scheduler = ExponentialLR(optimizer, 0.5)
     batches = items("all") if source == "pass" else [[it] for it in range(0, 12, 2)]

@@ -20,7 +20,7 @@ from paceline.torch.tables.gradient import Part
 _TABLE, _COLUMNS = "paceline.steps.v1", 256  # A float counts to 2**24, so clocks take turns.
 
 
-class PassSteps:
+class PassCounter:
     """The ledger counts them. A short step is a fraction of one."""
 
     def __init__(self, records: Records, plan: Plan, place: str) -> None:
@@ -76,7 +76,7 @@ class PassSteps:
         return float(examples / self._pass.batch / self._plan.per_step)
 
 
-class OwnSteps:
+class OwnCounter:
     """Over the ranks' own batches. Each step adds 1 to a row, so the count is saved with it.
 
     `own` gives this worker's steps in the loop, with those that are on their way.
