@@ -1,4 +1,4 @@
-"""A script that mishandles a batch or its gradient is told what to write, and its batch comes again."""
+"""A script that mishandles a batch is told what to write, and its batch comes again."""
 
 from collections import defaultdict
 

@@ -217,9 +217,10 @@ def test_what_could_not_be_resumed_is_refused_before_any_step(job, name, source,
     with trainer(job, rank=0):
         pass
     with launch(job, **{"name": "w"} | who) as (model, optimizer):
-        with pytest.raises(paceline.InvalidArgument, match=advice):  # noqa: PT012
-            for _ in optimizer.epochs("run", 1, decided_by="any"):
+        for _ in optimizer.epochs("run", 1, decided_by="any"):
+            with pytest.raises(paceline.InvalidArgument, match=advice):
                 train(model, optimizer, source, name=name)
+            break
     assert not any(in_job(job))
 
 
@@ -230,9 +231,9 @@ def test_what_could_not_be_resumed_is_refused_before_any_step(job, name, source,
 def test_a_restart_with_other_workers_is_refused(job, who, advice):
     with trainer(job) as made:
         train(*made, Stateful(ALL), crash_at=2, name="clicks")
-    with launch(job, **{"name": "w"} | who) as made:
-        with pytest.raises(paceline.InvalidArgument, match=advice):
-            train(*made, Stateful(ALL), name="clicks")
+    refused = pytest.raises(paceline.InvalidArgument, match=advice)
+    with launch(job, **{"name": "w"} | who) as made, refused:
+        train(*made, Stateful(ALL), name="clicks")
     assert sum(in_job(job)) == 2
 
 

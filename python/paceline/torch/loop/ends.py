@@ -1,9 +1,15 @@
 """Declared ranks begin and end a loop over their own batches together. A pass needs no meeting."""
 
+import weakref
+from collections import Counter
 from collections.abc import Callable
 
+import paceline
 from paceline.torch.state.course import Course
 from paceline.torch.state.meeting import Meeting
+
+# By run, the loops over batches with no name that each worker has begun, with any optimizer.
+_begun: weakref.WeakKeyDictionary[paceline.Worker, Counter[str]] = weakref.WeakKeyDictionary()
 
 
 class Ends:
@@ -57,12 +63,15 @@ class UnnamedEnds(Ends):
     The ranks keep their seats from each of these loops to the next.
     """
 
-    def __init__(self, course: Course, earlier: int) -> None:
+    def __init__(self, course: Course) -> None:
         super().__init__(course, course.in_run("batches with no name"))
-        self._number, self._ranks = 2 * earlier, 0 if earlier else course.workers
+        self._begun, self._run = _begun.setdefault(course.records.worker, Counter()), course.run
+        self._number = 2 * self._begun[self._run]
+        self._ranks = 0 if self._number else course.workers
 
     def begin(self) -> None:
         self._wait_at(self._number, needed_seats=self._ranks)
+        self._begun[self._run] += 1
 
     def _release(self) -> None:
         return
