@@ -19,6 +19,7 @@ class Fleets : public LedgerTest {
     step.set_examples(examples);
     step.set_weightless(examples == 0);
     if (gives_cursors_) step.set_cursor("here");
+    step.set_workers(declared_);
     if (in_pass_) step.mutable_pass()->set_batch(1);
     return Commit().scale.value().clock_examples;
   }
@@ -71,16 +72,52 @@ class Fleets : public LedgerTest {
 
   bool gives_cursors_ = false;
   bool in_pass_ = false;
+  uint32_t declared_ = 0;
 };
 
-TEST_F(Fleets, ALateRankWeighsAsThoseThatHaveLeft) {
+TEST_F(Fleets, ALateRankWeighsAsOneOfTheFleetThatItDeclares) {
+  declared_ = 5;
+  RunAndCloseFourRanks();
+  unix_millis_ += kLongAfterMillis;
+  Connect("oak", /*default_name=*/true);
+  for (int step = 0; step < 10; ++step) EXPECT_EQ(Weigh("oak", 8), 5 * 8);
+  EXPECT_EQ(Weigh("oak", 2), 5 * 8);  // A short last batch.
+}
+
+TEST_F(Fleets, ADeclaredSizeGivesWayToALargerFleetAndCountsInNoPass) {
+  Begin(kAsync, {"a", "b", "c"});
+  declared_ = 2;
+  EXPECT_EQ(Weigh("a"), 3);
+  declared_ = 6;
+  EXPECT_EQ(Weigh("a"), 6);
+  in_pass_ = true;
+  EXPECT_EQ(Weigh("a"), 3);
+}
+
+TEST_F(Fleets, ANewNameBeginsAtTheFrontTurnWhoeverSeemsAlive) {
+  Begin(kAsync, {"r0", "r1", "r2"});
+  Train({"r0", "r1", "r2"}, 5);
+  Connect("r3");
+  Close({"r0", "r1", "r2"}, "killed");
+  EXPECT_EQ(Weigh("r3"), 1);
+}
+
+TEST_F(Fleets, ANameThatClosedWithNoCursorIsANewcomer) {
+  RunAndCloseFourRanks();
+  Connect("r0");
+  EXPECT_EQ(Weigh("r0"), 1);
+}
+
+TEST_F(Fleets, InAnOldLogALateRankIsKnownByItsName) {
+  rules_ = kRulesWithDeclaredFleets - 1;
   RunAndCloseFourRanks();
   Connect("r10");
   for (int step = 0; step < 5; ++step) EXPECT_EQ(Weigh("r10"), 4);
   EXPECT_EQ(Weigh("r10"), 1);
 }
 
-TEST_F(Fleets, AnyOtherNewcomerToAnEmptyJobIsAlone) {
+TEST_F(Fleets, InAnOldLogAnyOtherNewcomerToAnEmptyJobIsAlone) {
+  rules_ = kRulesWithDeclaredFleets - 1;
   RunAndCloseFourRanks();
   const pb::LedgerState closed = state();
   const auto weigh_newcomer = [&](const std::string& name, bool default_name = false) {
@@ -213,13 +250,36 @@ TEST_F(Fleets, TheRecordOfAFleetThatKeepsChangingStaysSmallAndNeverUnderstatesIt
 
 // The rule, with nothing left out to save room.
 struct PlainFleet {
-  size_t Take(const std::string& name, size_t present) {
-    size_t& most = most_by_turn[turns[name]++];
-    return most = std::max(most, present);
+  // A name that the job knows keeps its turn.
+  void Join(const std::string& name) {
+    first_turns.try_emplace(name, most_by_turn.size());
+    turns.try_emplace(name, most_by_turn.size());
   }
 
-  std::map<std::string, int> turns;
-  std::map<int, size_t> most_by_turn;
+  // For one that has closed and left no cursor.
+  void Forget(const std::string& name) {
+    first_turns.erase(name);
+    turns.erase(name);
+  }
+
+  size_t Take(const std::string& name, size_t present, size_t declared) {
+    size_t& most = most_by_turn[turns[name]++];
+    most = std::max(most, present);
+    return std::max(most, declared);
+  }
+
+  void RollBackTo(const PlainFleet& saved) {
+    most_by_turn = saved.most_by_turn;
+    for (auto& [name, first] : first_turns) {
+      const bool is_saved = saved.turns.contains(name);
+      first = is_saved ? saved.first_turns.at(name) : std::min(first, most_by_turn.size());
+      turns[name] = is_saved ? saved.turns.at(name) : first;
+    }
+  }
+
+  std::map<std::string, size_t> first_turns;
+  std::map<std::string, size_t> turns;
+  std::map<size_t, size_t> most_by_turn;
 };
 
 class RandomFleets : public Fleets, public testing::WithParamInterface<unsigned> {};
@@ -229,13 +289,18 @@ TEST_P(RandomFleets, WeighEachStepAsThePlainRuleDoes) {
   gives_cursors_ = true;
   Begin(kAsync, {"r0"});
   PlainFleet plain;
-  ASSERT_EQ(Weigh("r0", 8), 8 * plain.Take("r0", 1));
+  plain.Join("r0");
+  ASSERT_EQ(Weigh("r0", 8), 8 * plain.Take("r0", 1, 0));
   std::pair checkpoint(state(), plain);
   std::set<std::string> present = {"r0"};
   for (int event = 0; event < 1000; ++event) {
     const std::string name = "r" + std::to_string(std::min(random() % 6, random() % 6));
     const auto choice = random() % 100;
     if (present.insert(name).second || choice < 3) {
+      const pb::WorkerRecord* known = ledger_.FindWorker(name);
+      if (known && known->state() == pb::WorkerRecord::LEFT && !known->has_cursor())
+        plain.Forget(name);
+      plain.Join(name);
       Connect(name);
     } else if (choice < 15) {
       Close({name}, choice < 9 ? "" : "killed");
@@ -249,10 +314,12 @@ TEST_P(RandomFleets, WeighEachStepAsThePlainRuleDoes) {
       ledger_ = Ledger(state());
     } else if (choice < 24) {
       RollBack(checkpoint.first);
-      plain = checkpoint.second;
+      plain.RollBackTo(checkpoint.second);
       present.clear();
     } else {
-      ASSERT_EQ(Weigh(name, 8), 8 * plain.Take(name, present.size())) << "at event " << event;
+      declared_ = random() % 3 == 0 ? random() % 9 : 0;
+      ASSERT_EQ(Weigh(name, 8), 8 * plain.Take(name, present.size(), declared_))
+          << "at event " << event;
     }
   }
 }

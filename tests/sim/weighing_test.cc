@@ -54,12 +54,18 @@ TEST_P(SlowRank, KeepsItThroughAChangeOfCoordinator) {
   ExpectAQuarterToTheEnd(worker(0));
 }
 
-TEST_P(SlowRank, GivesItToOneThatJoinsANewCoordinatorOnceAllHaveLeft) {
+TEST_P(SlowRank, IsAsOneThatDeclaresItsFleetToANewCoordinatorOnceAllHaveLeft) {
   LeaveItBehind();
   worker(0).Leave();
   RunFor(1s);
   job_->ActiveCoordinator().Kill();
-  ExpectAQuarterToTheEnd(job_->StartWorker("w4", plan_.habits));
+  plan_.habits.declared_workers = 4;
+  const Worker& late = job_->StartWorker("oak", plan_.habits);
+  while (late.saved() < kEpoch + 20) {
+    const uint64_t saved = late.saved();
+    Await("its next step", [&] { return late.saved() > saved; });
+    ASSERT_EQ(late.last_saved().fleet, 4) << "at step " << saved;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(OutsideLockstep, SlowRank, testing::Values(3, kAsync));

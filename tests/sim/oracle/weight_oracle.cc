@@ -11,6 +11,7 @@ void WeightOracle::BeforeCommit(const pb::Manifest& manifest, const Ledger& ledg
     if (step.examples() == 0) continue;
     trained_at_[step.member()] = now;
     batches_.insert(step.examples());
+    most_members_ = std::max<size_t>(most_members_, step.workers());
   }
   std::erase_if(trained_at_, [&](const auto& it) {
     const bool has_gone = !ledger.FindLive(it.first) && !ledger.FindParked(it.first);
@@ -50,6 +51,10 @@ void WeightOracle::AfterCommit(const pb::Manifest& manifest, const Ledger& ledge
         fleet = most = std::max(most, trainers_);
       }
       if (fleet > trainers_) world_.Count("step weighed in an earlier fleet");
+      if (!step->has_pass() && step->workers() > fleet) {
+        world_.Count("step weighed in its declared fleet");
+        fleet = step->workers();
+      }
       examples += static_cast<double>(step->examples());
       fleets += static_cast<double>(step->examples() * fleet);
     }

@@ -24,8 +24,8 @@ class WeightOracle {
   std::map<MemberId, int64_t> trained_at_;  // In milliseconds of the job.
   std::map<std::string, uint64_t> next_turns_;
   std::map<uint64_t, size_t> trainers_by_turn_;
-  size_t trainers_ = 0;  // That surely count in this round.
-  size_t most_members_ = 0;
+  size_t trainers_ = 0;      // That surely count in this round.
+  size_t most_members_ = 0;  // That were there, or were declared.
   std::set<uint64_t> batches_;
 };
 

@@ -1,14 +1,14 @@
 #include "core/protocol/ledger/fleet.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <bit>
 #include <numeric>
-#include <string>
+#include <optional>
+#include <tuple>
 #include <vector>
 
 #include "core/base/median.h"
+#include "core/protocol/ledger/former_runs.h"
 #include "core/protocol/ledger/weighing.h"
 
 namespace paceline {
@@ -19,11 +19,6 @@ using Spans = google::protobuf::RepeatedPtrField<Span>;
 
 constexpr int kBatchesKept = 16;
 constexpr int kSpansKept = 256;
-
-// The first turn that nobody has taken.
-uint64_t FrontOf(const pb::FleetRecord& fleet) {
-  return fleet.spans().empty() ? 0 : fleet.spans().rbegin()->until();
-}
 
 int PlaceOf(const Spans& spans, uint64_t turn) {
   const auto is_before = [&](const Span& span) { return span.until() <= turn; };
@@ -115,12 +110,29 @@ void NoteBatch(pb::FleetPart& part, uint64_t weight, const pb::LedgerState& stat
   part.set_only_watches(batches.empty());
 }
 
+// The others take over what a worker skips of a pass.
+bool IsInPass(const pb::Step& step) { return step.pass().batch() > 0; }
+
+// Declared workers that are not there count as the mean of the others.
+Span WithDeclared(Span fleet, const pb::Step& step) {
+  if (IsInPass(step) || step.workers() <= fleet.workers()) return fleet;
+  fleet.set_examples(fleet.examples() * step.workers() / fleet.workers());
+  fleet.set_workers(step.workers());
+  return fleet;
+}
+
+}  // namespace
+
+uint64_t FrontOf(const pb::FleetRecord& fleet) {
+  return fleet.spans().empty() ? 0 : fleet.spans().rbegin()->until();
+}
+
 bool IsPastStartTimeout(int64_t millis, const pb::LedgerState& state) {
   return static_cast<double>(millis) / 1000 > state.settings().start_timeout();
 }
 
-// Of a worker that is live or parked. One that is back from a pause, and has yet to push, has
-// stopped only if the others trained on meanwhile.
+// One that is back from a pause, and has yet to push, has stopped only if the others trained on
+// meanwhile.
 bool Trains(const pb::WorkerRecord& worker, const pb::FleetPart& part,
             const pb::LedgerState& state) {
   if (part.only_watches()) return false;
@@ -130,49 +142,22 @@ bool Trains(const pb::WorkerRecord& worker, const pb::FleetPart& part,
   return !HasIdledSince(part.active_progress(), part.active_millis(), state);
 }
 
-bool AnyoneTrains(const Ledger& ledger) {
-  const auto trains = [&](Ledger::Member member) {
-    return Trains(ledger.record(member), ledger.record(member).part(), ledger.state());
-  };
-  return std::ranges::any_of(ledger.live(), trains) || std::ranges::any_of(ledger.parked(), trains);
-}
-
-std::string WithoutDigits(std::string name) {
-  std::erase_if(name, absl::ascii_isdigit);
-  return name;
-}
-
-bool TookPartInRun(const pb::WorkerRecord& worker, const pb::LedgerState& state) {
-  return worker.part().turn() > state.fleet().first_turn();
-}
-
-// Once all have left, only its name says that a newcomer is one more rank of their run.
-bool IsLateRank(const pb::Join& join, const pb::LedgerState& state) {
-  if (join.default_name()) return false;
-  const std::string stem = WithoutDigits(join.name());
-  return std::ranges::any_of(state.workers(), [&](const pb::WorkerRecord& other) {
-    return TookPartInRun(other, state) && WithoutDigits(other.name()) == stem;
-  });
-}
-
-}  // namespace
-
 double FleetDraft::Add(const pb::Manifest& round) {
   uint64_t front = FrontOf(fleet_);
-  std::vector<std::pair<uint64_t, double>> weighed_turns;
+  std::vector<std::tuple<const pb::Step*, uint64_t, double>> weighed_turns;
   for (const pb::Step& step : round.steps()) {
     pb::FleetPart& part =
         changed_.try_emplace(step.member(), ledger_.FindLive(step.member())->part()).first->second;
     const uint64_t weight = WeightOf(step, ledger_.state().shards());
     NoteBatch(part, weight, ledger_.state());
-    if (weight > 0) weighed_turns.emplace_back(TakeTurn(step, part, front), weight);
+    if (weight > 0) weighed_turns.emplace_back(&step, TakeTurn(step, part, front), weight);
   }
   if (weighed_turns.empty()) return 0;
   const Span present = Present();
   double total = 0;
   double examples = 0;
-  for (const auto& [turn, weight] : weighed_turns) {
-    const Span fleet = NoteTurn(*fleet_.mutable_spans(), turn, present);
+  for (const auto& [step, turn, weight] : weighed_turns) {
+    const Span fleet = WithDeclared(NoteTurn(*fleet_.mutable_spans(), turn, present), *step);
     total += weight;
     // A lone worker's batch is a whole clock, whatever its size.
     examples +=
@@ -182,9 +167,9 @@ double FleetDraft::Add(const pb::Manifest& round) {
 }
 
 uint64_t FleetDraft::TakeTurn(const pb::Step& step, pb::FleetPart& part, uint64_t& front) {
-  // The others take over what a worker skips of a pass, so it has nothing to make up for. Its step
-  // is only as many turns behind as it is clocks, and all leave the pass at one turn.
-  const bool in_pass = step.pass().batch() > 0;
+  // In a pass a worker has nothing to make up for. Its step is only as many turns behind as it is
+  // clocks, and all leave the pass at one turn.
+  const bool in_pass = IsInPass(step);
   const auto behind =
       static_cast<uint64_t>(std::max<Clock>(fleet_.front_clock() - step.clock(), 0));
   const uint64_t least = in_pass          ? front - std::min(behind, front)
@@ -243,25 +228,20 @@ void JoinFleet(const Ledger& ledger, pb::LedgerState& state, pb::WorkerRecord& w
   const bool is_known = worker.has_part();
   if (is_known && worker.session() == join.session()) return;
 
-  pb::FleetRecord& fleet = *state.mutable_fleet();
-  const auto is_young = [&] {
-    return !IsPastStartTimeout(unix_millis - fleet.began_unix_millis(), state);
-  };
   // One that has closed, and left no cursor, has nothing to go on from.
   const bool resumes =
       is_known && (worker.state() != pb::WorkerRecord::LEFT || worker.has_cursor());
-  const auto belongs = [&] {
-    return resumes || (!TookPartInRun(worker, state) && IsLateRank(join, state));
-  };
-  if (!state.started() || (!AnyoneTrains(ledger) && !(is_young() && belongs()))) {
-    fleet.set_first_turn(FrontOf(fleet));
-    fleet.set_began_unix_millis(unix_millis);
+  std::optional<uint64_t> first_turn;
+  if (state.rules() < kRulesWithDeclaredFleets) {
+    first_turn = JoinRunAsBefore(ledger, state, worker, join, resumes, unix_millis);
+  } else if (!resumes) {
+    first_turn = FrontOf(state.fleet());
   }
 
   pb::FleetPart& part = *worker.mutable_part();
-  if (!resumes && !TookPartInRun(worker, state)) {
-    part.set_turn(is_young() ? fleet.first_turn() : FrontOf(fleet));
-    part.set_first_turn(part.turn());
+  if (first_turn) {
+    part.set_turn(*first_turn);
+    part.set_first_turn(*first_turn);
   }
   part.clear_batches();
   part.clear_usual_batch();

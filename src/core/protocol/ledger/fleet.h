@@ -3,7 +3,9 @@
 // A worker's steps with weight take turns 0, 1, 2 and so on, at any clocks. A clock is one usual
 // batch of each worker that trains now. But if any worker took a step's turn in a larger fleet, the
 // step is weighed by that fleet's clock. So a rank that trains its own data late, when the others
-// have left, weighs each example as they did. See journal/one-weight-for-each-example.md.
+// have left, weighs each example as they did. A new name begins at the first turn that nobody has
+// taken, so a rank that joins late declares its fleet's size. See
+// journal/one-weight-for-each-example.md and journal/declared-fleets.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -31,6 +33,13 @@ class FleetDraft {
   absl::flat_hash_map<MemberId, pb::FleetPart> changed_;
 };
 
+// The first turn that nobody has taken.
+uint64_t FrontOf(const pb::FleetRecord& fleet);
+
+// Of a worker that is live or parked.
+bool Trains(const pb::WorkerRecord& worker, const pb::FleetPart& part,
+            const pb::LedgerState& state);
+bool IsPastStartTimeout(int64_t millis, const pb::LedgerState& state);
 // Whether a live worker whose last step was at that progress and time has stopped training.
 bool HasIdledSince(double progress, int64_t millis, const pb::LedgerState& state);
 
