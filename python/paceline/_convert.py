@@ -64,6 +64,11 @@ def bits(value: Bits) -> int:
     return 0 if value == "auto" else int(value)
 
 
+def examples(value: int | None) -> int:
+    """The library takes 0 for none, and PACELINE_ZERO_EXAMPLES for 0."""
+    return 0 if value is None else count("examples", value, bits=63) or 2**64 - 1
+
+
 def lr_scale(value: float) -> float:
     """The library takes PACELINE_ZERO_SCALE for 0."""
     return real("lr_scale", value) or -1e-300

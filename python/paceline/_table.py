@@ -186,14 +186,6 @@ class Request:
             and np.may_share_memory(each.given, each.values)
         ]
 
-    def have_effect(self) -> list[bool]:
-        """For each update of a dict, whether it has rows, or dense values other than zeros."""
-        return [
-            bool(np.size(each.values) if table.dim else np.any(each.values))
-            for (table, _), each in zip(self.parts, self._arrays, strict=True)
-            if each.values is not None
-        ]
-
     @classmethod
     def of_queries(cls, catalog: Catalog, queries: Queries, timeout: float | None) -> "Request":
         return cls._of(catalog, queries, timeout, Arrays.of_query)

@@ -171,7 +171,7 @@ Ticket Recorder::Push(Step& step, std::vector<Update> updates, const PushOptions
 
   Record record;
   record.mutable_push()->set_token(token);
-  record.mutable_push()->set_examples(options.examples);
+  record.mutable_push()->set_examples(options.examples.value_or(0));
   record.mutable_push()->set_at(Now());
   writer_.Append(record);
   writer_.Flush();

@@ -232,19 +232,19 @@ class Client {
                     {"items", items},
                     {"clipped", clipped_}});
     pending_.emplace(
-        id,
-        step.push(
-            {{added_, added_rows_, Marks(added_rows_.size(), 1, id, token)},
-             {tower_, {}, Marks(kDenseRows, sign, id, token)},
-             {admitted_, Keys(step.clock() * kCells, kCells), std::vector(kCells, 1.F)},
-             {descended_, rows_, Marks(kRows, sign, id, token)},
-             {dense_, {}, *dense, Chance(0.5) ? dense : nullptr},
-             {steps_, cells, std::vector(kCells, 1.F)},
-             {rated_, cells, std::vector(kCells, -1.F)},
-             {fleeting_, cells, std::vector(kCells, 1.F)},
-             {curved_, {}, blocks},
-             {adapted_, rows_, gradients}},
-            {.examples = items.size(), .cursor = cursor, .clip_norm = clipped_ ? kClipNorm : 0}));
+        id, step.push({{added_, added_rows_, Marks(added_rows_.size(), 1, id, token)},
+                       {tower_, {}, Marks(kDenseRows, sign, id, token)},
+                       {admitted_, Keys(step.clock() * kCells, kCells), std::vector(kCells, 1.F)},
+                       {descended_, rows_, Marks(kRows, sign, id, token)},
+                       {dense_, {}, *dense, Chance(0.5) ? dense : nullptr},
+                       {steps_, cells, std::vector(kCells, 1.F)},
+                       {rated_, cells, std::vector(kCells, -1.F)},
+                       {fleeting_, cells, std::vector(kCells, 1.F)},
+                       {curved_, {}, blocks},
+                       {adapted_, rows_, gradients}},
+                      {.examples = items.empty() ? std::nullopt : std::optional(items.size()),
+                       .cursor = cursor,
+                       .clip_norm = clipped_ ? kClipNorm : 0}));
   }
 
   std::ofstream file_;
