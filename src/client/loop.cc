@@ -9,7 +9,9 @@
 namespace paceline {
 namespace {
 
-constexpr const char* kStopped = "a worker has stopped the job: no step begins until clear_stop()";
+constexpr const char* kStopped =
+    "a worker has stopped the job: no step begins, unless the stop has a name and clear_stop() "
+    "lifts it";
 constexpr const char* kRolledBack =
     "the job was rolled back to a checkpoint, with this worker's cursor and every pass";
 
@@ -74,7 +76,7 @@ bool TryToBegin(Worker::State& worker, Session& session, const Pass* pass, Step:
   if (std::exchange(worker.told_rollback, rollback) != rollback && worker.latest)
     worker.driver.Log(kRolledBack);
   if (std::exchange(worker.open, false)) membership.AbandonStep();
-  membership.stops().OnLoop();
+  membership.stops().Heed();
   if (membership.stopped()) {
     if (!std::exchange(worker.told_stopped, true)) worker.driver.Log(kStopped);
     membership.EndLoop();
@@ -136,6 +138,18 @@ bool IsLeftOver(Step& step, uint64_t batch, Timeout timeout) {
   return offered() < batch;
 }
 
+// `name` is empty for a final stop. False if it counts as one that the worker has cleared.
+bool Stop(Worker::State& worker, std::string name, Timeout timeout) {
+  pb::Command command = worker.With(
+      [&](Membership& membership) { return membership.stops().Request(std::move(name)); });
+  command.set_author(worker.driver.config().worker_name);
+  worker.driver.Run("to stop the job", std::move(command), DeadlineAfter(timeout));
+  return worker.driver.With([](Session& session) {
+    session.membership().stops().Heed();
+    return session.membership().stopped();
+  });
+}
+
 }  // namespace
 
 Step Worker::begin(Timeout timeout) {
@@ -187,22 +201,15 @@ void Worker::resume() {
   });
 }
 
-void Worker::stop_job(Timeout timeout) {
-  pb::Command command = state_->driver.With([&](Session& session) {
-    const Stops& stops = state_->Usable(session).stops();
-    std::optional<pb::Command>& request = state_->unfinished_stop;
-    // One that timed out is taken up for as long as any other write is.
-    if (request && session.HasAbandoned(FingerprintOf(*request, {}))) return *request;
-    request = stops.Request();
-    request->set_author(name());
-    return *request;
-  });
-  state_->driver.Run("to stop the job", std::move(command), DeadlineAfter(timeout));
-  state_->driver.With([&](Session& session) {
-    state_->unfinished_stop.reset();
-    session.membership().stops().OnAsked();
-    session.membership().stops().Heed();
-  });
+void Worker::stop_job(Timeout timeout) { Stop(*state_, "", timeout); }
+
+void Worker::stop_job(std::string_view name, Timeout timeout) {
+  CheckName("a stop", name);
+  if (Stop(*state_, std::string(name), timeout)) return;
+  state_->driver.Log(fmt::format(
+      "this worker has cleared stop '{}' already, and the call counts as that same stop. Each "
+      "further stop needs a name of its own",
+      name));
 }
 
 bool Worker::came_late() const {
@@ -248,9 +255,13 @@ bool Worker::stopped() const {
 
 void Worker::clear_stop() {
   state_->With([&](Membership& membership) {
+    if (membership.stops().IsFinal()) {
+      throw InvalidArgument(
+          "a stop with no name is final. To train on after a stop, give it a name in every worker "
+          "that makes it, as in stop_job(\"warm-up\")");
+    }
     membership.stops().Clear();
     state_->told_stopped = false;
-    state_->unfinished_stop.reset();
   });
 }
 

@@ -154,19 +154,6 @@ TEST_F(Meetings, AWorkerWithSeatsCanBeEvictedThoughItIsNoMember) {
   EXPECT_FALSE(WasDeclaredDead(Worker("a")));
 }
 
-TEST_F(Meetings, AStopThatCountsAsTheLastOneReachesThoseThatHaveJoinedSince) {
-  Begin(3, {"a"});
-  Command().mutable_stop();
-  Commit();
-  Join("b");
-  Commit();
-  EXPECT_EQ(state().stopped_member(), Worker("a").member());
-  Command().mutable_stop();
-  Commit();
-  EXPECT_EQ(state().stopped_member(), Worker("b").member());
-  EXPECT_EQ(state().stops(), 1);
-}
-
 // The rule, with no ledger: a wait is over once all that are not gone have been as far at one time.
 struct Model {
   struct Place {

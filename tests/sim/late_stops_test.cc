@@ -1,4 +1,4 @@
-// A worker asks for a stop while it is still under another's. History judges the answer.
+// A worker asks for a stop after another has, or clears its own before that has taken effect.
 #include "sim/worker_story.h"
 
 namespace paceline::sim {
@@ -6,55 +6,69 @@ namespace {
 
 class LateStop : public WorkerStory {
  protected:
-  bool IsRefusedAfter(Duration delay) {
+  // How many of w1's loops have ended, if it asks for "first", and w0 later for `name`.
+  int LoopsEndedBy(const std::string& name, Duration delay, bool has_heard = true) {
+    plan_.bound = kAsync;
     Start(3);
-    worker(0).IdleFor(30s);
+    worker(0).PauseFor(30s);
     RunFor(3s);
-    worker(1).StopJob();
+    for (const Process& each : job_->coordinators()) {
+      if (!has_heard) job_->network().CutLink(worker(0), each);
+    }
+    worker(1).StopJob("first");
     RunFor(delay);
-    worker(0).StopJob();
+    worker(0).StopJob(name);
+    job_->network().MendAll();
     RunFor(3s);
-    EXPECT_EQ(ledger().stops(), 1);
-    EXPECT_EQ(worker(1).loops_stopped(), 1);
-    return world_.counted("late stop refused") > 0;
+    EXPECT_EQ(ledger().stops(), worker(1).loops_stopped());
+    return worker(1).loops_stopped();
+  }
+
+  void ClearOwnStopWhileCutOff() {
+    Await("a step", [&] { return worker(0).computing(); });
+    job_->network().Cut(worker(0), job_->ActiveCoordinator());
+    worker(0).StopJob("own");
+    worker(0).ClearStop();
   }
 };
 
-TEST_F(LateStop, IsTheSameStopUntilOthersTrainAgain) {
-  EXPECT_FALSE(IsRefusedAfter(Worker::kBetweenLoops / 2));
+TEST_F(LateStop, IsTheSameStopBeforeOthersTrainAgain) {
+  EXPECT_EQ(LoopsEndedBy("first", Worker::kBetweenLoops / 2), 1);
 }
 
-TEST_F(LateStop, IsRefusedOnceOthersHaveTrainedAgain) {
-  EXPECT_TRUE(IsRefusedAfter(Worker::kBetweenLoops + 3s));
+TEST_F(LateStop, IsTheSameStopOnceOthersHaveTrainedAgain) {
+  EXPECT_EQ(LoopsEndedBy("first", Worker::kBetweenLoops + 3s), 1);
 }
 
 TEST_F(LateStop, IsTheSameStopIfItsRankHasNotHeardOfTheFirst) {
-  plan_.bound = kAsync;
-  Start(3);
-  worker(0).PauseFor(30s);
-  RunFor(3s);
-  for (const Process& each : job_->coordinators()) job_->network().CutLink(worker(0), each);
-  worker(1).StopJob();
-  RunFor(Worker::kBetweenLoops + 1s);
-  worker(0).StopJob();
-  job_->network().MendAll();
-  RunFor(3s);
-  EXPECT_EQ(world_.counted("late stop refused"), 0);
-  EXPECT_EQ(ledger().stops(), 1);
+  EXPECT_EQ(LoopsEndedBy("first", Worker::kBetweenLoops + 1s, /*has_heard=*/false), 1);
+}
+
+TEST_F(LateStop, IsANewStopUnderAnotherNameThoughItsRankHasNotHeardOfTheFirst) {
+  EXPECT_EQ(LoopsEndedBy("second", Worker::kBetweenLoops / 2, /*has_heard=*/false), 2);
 }
 
 TEST_F(LateStop, CountsIfAStepOfItsOwnWorkerOvertakesIt) {
   plan_.bound = kAsync;
   Start(1);
-  Await("a step", [&] { return worker(0).computing(); });
-  job_->network().Cut(worker(0), job_->ActiveCoordinator());
-  worker(0).StopJob();
-  worker(0).ClearStop();
+  ClearOwnStopWhileCutOff();
   RunFor(300ms);
   job_->network().MendAll();
   RunFor(3s);
   EXPECT_EQ(ledger().stops(), 1);
   EXPECT_EQ(worker(0).loops_stopped(), 0);
+}
+
+TEST_F(LateStop, ThatWasClearedAheadHidesNoOtherStop) {
+  plan_.bound = kAsync;
+  Start(2);
+  ClearOwnStopWhileCutOff();
+  worker(1).StopJob("other");
+  RunFor(300ms);
+  job_->network().MendAll();
+  RunFor(3s);
+  EXPECT_EQ(ledger().stops(), 2);
+  EXPECT_EQ(worker(0).loops_stopped(), 1);
 }
 
 }  // namespace

@@ -25,7 +25,6 @@ struct PushedStep {
   std::string pass;
   std::vector<uint64_t> items;
   Version seen_version = 0;
-  uint64_t cleared_stop = 0;
   double clip_norm = 0;
   bool rounded = false;  // It allows that, for kWeights.
 
@@ -76,9 +75,6 @@ class History {
   bool AcceptedDeclaration(Peer session, uint64_t sequence) const {
     return declarations_.contains({session, sequence});
   }
-  bool RefusedStop(Peer session, uint64_t sequence) const {
-    return refused_stops_.contains({session, sequence});
-  }
   const Ledger& ledger() const { return ledger_; }
   BarrierOracle& barriers() { return barriers_; }
 
@@ -105,7 +101,6 @@ class History {
   void FollowMembers(State& state);
   void CheckLockstep(const pb::Manifest& manifest, const State& before, const State& after);
   void RunCommand(const pb::Command& command, State& state);
-  void CheckStop(const pb::Command::Stop& stop, const pb::Outcome& outcome);
   template <typename Value>
   void Schedule(std::map<Clock, Value>& schedule, Clock boundary, Value value);
 
@@ -120,7 +115,6 @@ class History {
   std::map<CommandId, Version> commands_;
   std::set<CommandId> declarations_;  // That were accepted.
   std::map<std::string, std::map<uint64_t, std::vector<Version>>> items_saved_;
-  std::set<CommandId> refused_stops_;
   std::map<Version, Checkpoint> checkpoints_;
   std::map<Version, Version> rollbacks_;  // When each began, and to which version it went.
   std::map<std::string, Version> dropped_at_;
@@ -131,7 +125,6 @@ class History {
   std::map<Clock, double> rates_;  // Of kWeights.
   std::set<MemberId> parked_;
   MemberId last_member_ = 0;
-  uint64_t trained_after_stop_ = 0;  // The latest stop that a saved step's worker had cleared.
   Clock highest_begun_ = -1;
   Clock highest_saved_ = -1;
   Clock closed_below_ = 0;  // Somebody was told that every step below this is in.

@@ -134,12 +134,12 @@ bool CommandQueue::HasStrayWrite() const {
   return (abandoned_ && pending_.contains(abandoned_->id)) || HasSupersededWrite();
 }
 
-uint64_t CommandQueue::StopsAskedFor() const {
-  uint64_t stops = 0;
+const pb::Command::Stop* CommandQueue::PendingStop() const {
+  const pb::Command::Stop* latest = nullptr;
   for (const auto& [sequence, pending] : pending_) {
-    if (pending.command.has_stop()) stops = std::max(stops, pending.command.stop().seen() + 1);
+    if (pending.command.has_stop()) latest = &pending.command.stop();
   }
-  return stops;
+  return latest;
 }
 
 bool CommandQueue::HasSupersededWrite() const {

@@ -39,8 +39,8 @@ class CommandQueue {
   bool Withdrawing() const;
   // Whether a write whose caller has given up may still take effect.
   bool HasStrayWrite() const;
-  // The job has at least so many stops once those that are on their way have run.
-  uint64_t StopsAskedFor() const;
+  // The latest request for a stop that is on its way, or null.
+  const pb::Command::Stop* PendingStop() const;
 
   // True if a command that waited for this one should now be sent.
   bool OnOutcome(const pb::Outcome& outcome);

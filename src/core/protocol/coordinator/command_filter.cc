@@ -25,7 +25,7 @@ size_t TextBytesOf(const pb::Command& command) {
          command.join_pass().fingerprint().size() + command.drop().size() +
          command.alter().name().size() + command.retire().pass().size() +
          command.retire().file().size() + command.admit().pass().size() +
-         command.admit().file().size();
+         command.admit().file().size() + command.stop().name().size();
 }
 
 pb::Outcome OutcomeOf(std::string error) {

@@ -8,6 +8,7 @@
 #include "core/protocol/ledger/lineage.h"
 #include "core/protocol/ledger/meetings.h"
 #include "core/protocol/ledger/pass_parts.h"
+#include "core/protocol/ledger/stops.h"
 
 namespace paceline {
 
@@ -28,6 +29,8 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
   view.set_finished_passes(state.finished_passes());
   view.set_stops(state.stops());
   view.set_stopped_member(state.stopped_member());
+  view.set_stop_name(NameOfLatestStop(state));
+  view.set_finally_stopped_member(state.finally_stopped_member());
   view.set_rolled_back_at(state.rolled_back_at());
   view.set_tables_changed(state.pins().tables_changed());
   view.set_trained(ledger.trained());

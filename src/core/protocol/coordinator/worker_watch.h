@@ -59,6 +59,7 @@ class WorkerWatch {
    private:
     bool one_did_not_pause_ = false;
     bool all_are_stopped_ = true;
+    bool all_close_at_stop_ = true;
     bool one_awaits_commit_ = false;
     std::map<std::string_view, uint64_t> lowest_numbers_;  // By barrier.
   };

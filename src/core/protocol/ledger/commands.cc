@@ -10,6 +10,7 @@
 #include "core/protocol/ledger/pins.h"
 #include "core/protocol/ledger/rules.h"
 #include "core/protocol/ledger/settings.h"
+#include "core/protocol/ledger/stops.h"
 #include "paceline/errors.h"
 
 namespace paceline {
@@ -38,21 +39,9 @@ std::string DescribeBeginning(const pb::Command::Restore& restore) {
                      restore.begin().version());
 }
 
-std::string StopError(const pb::Command::Stop& stop, const pb::LedgerState& state) {
-  if (stop.extends() && stop.seen() < state.cleared_stop()) {
-    return "this worker is still under an earlier stop, after which others have trained again. "
-           "To stop them too, call clear_stop() first. If the call is for that earlier stop, "
-           "make it only while worker.stopped is false";
-  }
-  return "";
-}
-
-// False if it only extends an earlier stop.
-bool CountStop(const pb::Command::Stop& stop, pb::LedgerState& state) {
-  if (state.rules() >= kRulesWithStoppedMembers) state.set_stopped_member(state.last_member());
-  if (stop.seen() < state.stops()) return false;
-  state.set_stops(state.stops() + 1);
-  return true;
+std::string DescribeStop(const pb::Command::Stop& stop) {
+  const std::string name = stop.name().empty() ? "" : fmt::format(", for '{}'", stop.name());
+  return "stopped the workers' loops" + name;
 }
 
 }  // namespace
@@ -145,7 +134,7 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
     case pb::Command::kStop:
       Refuse(StopError(command.stop(), state_));
       if (!CountStop(command.stop(), state_)) return;
-      return note("stop", "stopped the workers' loops");
+      return note("stop", DescribeStop(command.stop()));
     default:
       if (command.has_piece() && !TakePiece(command, position, outcome, effect)) return;
       if (ChangeTables(command, outcome, effect) && command.has_upload()) {
