@@ -13,7 +13,8 @@ std::string Worker::rate_changes() const {
       const pb::TableRecord& table = *session.RecordOf(id);
       std::vector<std::tuple<Clock, double, Clock>> changes;
       for (const pb::TableRecord::Rate& rate : table.rates()) {
-        const bool is_declared = rate.from_clock() == 0 && rate.lr() == spec.optimizer().lr();
+        const bool is_declared =
+            !rate.is_change() && rate.from_clock() == 0 && rate.lr() == spec.optimizer().lr();
         if (!is_declared)
           changes.emplace_back(rate.from_clock() - rate.postponed_by(), rate.lr(),
                                rate.from_clock());

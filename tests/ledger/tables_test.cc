@@ -108,7 +108,49 @@ TEST_F(Tables, ADeclarationMayNameAnyRateThatTheTableHasHad) {
   EXPECT_THAT(LastOutcome().error(), AllOf(HasSubstr("lr=0.0625"), HasSubstr("lr=0.3")));
 }
 
-TEST_F(Tables, RatesDoNotPileUpBehindALaggard) {
+TEST_F(Tables, AChangeOfRateThatALaggardWouldMissIsRefusedForEveryTable) {
+  Begin(kAsync, {"fast", "slow"});
+  Declare(1);
+  std::map<Clock, double> granted;
+  const auto change = [&](double lr, const std::string& table) {
+    Advance("fast", Worker("fast").next_clock() + 1);
+    pb::Command::SetRate& rate = *Command().mutable_set_rate();
+    rate.set_lr(lr);
+    rate.set_table(table);
+    Commit();
+    if (LastOutcome().error().empty()) granted[LastOutcome().boundary()] = lr;
+    return LastOutcome().error();
+  };
+  for (int lr = 1; lr < 64; ++lr) ASSERT_EQ(change(lr, "ads"), "");
+  pb::TableSpec other = state().tables(0).spec();
+  other.set_name("other");
+  *Command().mutable_declare() = other;
+  Commit();
+  pb::LedgerState other_first = state();
+  other_first.mutable_tables()->SwapElements(0, 1);
+  ledger_ = Ledger(other_first);
+
+  EXPECT_THAT(change(64, ""), AllOf(HasSubstr("'slow' is at clock 0"), HasSubstr("'ads'")));
+  EXPECT_EQ(state().tables(0).rates_size(), 1);
+  EXPECT_EQ(RateAt(state().tables(1), 0), 0.5);
+  for (const auto& [clock, lr] : granted) EXPECT_EQ(RateAt(state().tables(1), clock), lr);
+  Advance("slow", granted.begin()->first);
+  EXPECT_EQ(change(64, ""), "");
+}
+
+TEST_F(Tables, AChangeToTheDeclaredRateIsMarkedEvenAtTheFirstClock) {
+  Genesis(1);
+  Declare(1);
+  Commit();
+  EXPECT_FALSE(state().tables(0).rates(0).is_change());
+  Command().mutable_set_rate()->set_lr(0.5);
+  Commit();
+  ASSERT_EQ(state().tables(0).rates(0).from_clock(), 0);
+  EXPECT_TRUE(state().tables(0).rates(0).is_change());
+}
+
+TEST_F(Tables, InAnOldLogRatesDoNotPileUpBehindALaggard) {
+  rules_ = kRulesWithKeptRates - 1;
   Begin(kAsync, {"fast", "stuck"});
   Declare(1);
   for (int clock = 1; clock <= 500; ++clock) {

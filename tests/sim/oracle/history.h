@@ -83,6 +83,7 @@ class History {
 
   struct Checkpoint {
     BoundRange mode = kLockstep;
+    std::map<Clock, int64_t> bounds;
     std::map<Clock, double> rates;
     Clock next_clock = 0;
   };

@@ -102,10 +102,24 @@ void NoteEndedWorkers(const std::vector<std::string>& ended, pb::LedgerState& st
   }
 }
 
-// The job may go on at a higher clock than the checkpoint's next.
+// The job may go on at a higher clock than this.
+Clock NextClockOf(const pb::LedgerState& saved) {
+  return std::max(saved.minimum(), saved.highest_clock() + 1);
+}
+
+// Each entry replaces those from its clock on, so of the past ones only the last stays.
+void PostponePendingModes(const pb::LedgerState& saved, pb::LedgerState& state) {
+  if (state.rules() < kRulesWithPendingModes) return;
+  for (const pb::ModeChange& change : saved.schedule()) {
+    const Clock ahead = std::max<Clock>(change.from_clock() - NextClockOf(saved), 0);
+    ScheduleBound(*state.mutable_schedule(), state.minimum() + ahead, change.bound(),
+                  RangeOf(change), state.minimum());
+  }
+}
+
 void PostponePendingRates(const pb::LedgerState& saved, pb::LedgerState& state) {
   if (state.rules() < kRulesWithPendingRates) return;
-  const Clock next = std::max(saved.minimum(), saved.highest_clock() + 1);
+  const Clock next = NextClockOf(saved);
   for (pb::TableRecord& table : *state.mutable_tables()) {
     for (pb::TableRecord::Rate& rate : *table.mutable_rates()) {
       if (rate.from_clock() <= next) continue;
@@ -194,6 +208,7 @@ void Ledger::BeginRestore(const pb::LedgerState& saved, RoundEffect& effect) {
   PostponePendingRates(saved, state_);
   effect.scale = RoundScale{.clock = TrainingClock()};  // Rows expire by the saved clock.
   *state_.mutable_schedule() = saved.schedule();
+  PostponePendingModes(saved, state_);
   state_.set_enough_workers(false);
   state_.set_started(false);
   if (!UnderFirstRules()) {
@@ -242,6 +257,7 @@ void Ledger::BeginRollback(const pb::Command::Restore& restore, RoundEffect& eff
       state_.set_minimum(std::max(state_.minimum(), worker.next_clock()));
   }
   PostponePendingRates(saved, state_);
+  PostponePendingModes(saved, state_);
   effect.cleared = TrainingClock();
   state_.set_archived_workers(saved.archived_workers());
   if (!state_.marks().empty()) VoidLookups(effect);
