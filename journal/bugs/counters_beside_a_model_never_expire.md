@@ -1,5 +1,7 @@
 # Counters beside a model never expire
 
+**A stated limit since 0.10.0:** see [pending-changes](../pending-changes.md).
+
 Left open by [another fix](scoring_with_a_counter_expires_the_model.md). Release 0.8.0 has it too.
 
 **Cause.** All tables of a shard age by one clock, which scoring must not move for the model.

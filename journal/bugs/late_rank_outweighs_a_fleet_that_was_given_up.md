@@ -1,5 +1,7 @@
 # A late rank outweighs a fleet that was given up
 
+**Fixed in 0.10.0:** see [declared-fleets](../declared-fleets.md).
+
 Found by an independent test of the fixes. It is open. A rank joins while the others are frozen and declared dead. They come back, and its last 30 steps weigh 1 each, where theirs weighed a third.
 
 **Cause.** `JoinFleet` begins a new run if nobody trains, and the return of the dead does not undo that. At the join, the ledger cannot tell this from a new script after a killed fleet.

@@ -1,5 +1,7 @@
 # A late rank with an unlike name outweighs the rest
 
+**Fixed in 0.10.0:** see [declared-fleets](../declared-fleets.md).
+
 **Found by** its authors, who had noted it as a limit. Its examples weighed 1, and the others' a third.
 
 **Cause.** Once all have closed, only its name tells [a late rank](late_rank_outweighs_those_that_left.md) from the first worker of a new run.

@@ -1,5 +1,7 @@
 # A new script is weighed as a rank of a fleet that was just killed
 
+**Fixed in 0.10.0:** see [declared-fleets](../declared-fleets.md).
+
 Found by an independent test of the fixes. Its steps weigh a quarter. It is open, and 0.8.0 has it too.
 
 **Cause.** The newcomer joins while the killed ranks still count as live, so it takes their first turn, and keeps it once they are declared dead.

@@ -1,5 +1,7 @@
 # A rollback applies a pending mode early
 
+**Fixed in 0.10.0:** see [pending-changes](../pending-changes.md).
+
 **Open.** Found by looking for [the mistake with rates](rollback_applies_a_pending_rate_early.md) elsewhere. A step that first ran in lockstep ran in async after the rollback.
 
 **Cause.** `Ledger::BeginRollback` takes only the last entry of the checkpoint's schedule.

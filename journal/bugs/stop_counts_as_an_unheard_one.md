@@ -1,5 +1,7 @@
 # A stop counts as an earlier one that its worker has not heard of
 
+**Fixed in 0.10.0:** see [named-stops](../named-stops.md).
+
 **Open.** Found by reading, in [the fix for a worker that is cut off](stop_of_a_cut_off_worker_is_swallowed.md). If its request arrives after another has cleared the earlier stop, but before a step is saved, it stops nobody. So does a later one, from a worker that has trained.
 
 **Cause.** The job hears of `clear_stop()` only with a step, and cannot tell this request from that of a rank that decided with the others. To learn the job's state first was tried, and stopped such ranks twice.

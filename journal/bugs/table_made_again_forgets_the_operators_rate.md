@@ -1,5 +1,7 @@
 # A table that is made again forgets the operator's rate
 
+**A stated limit since 0.10.0:** see [pending-changes](../pending-changes.md).
+
 **Found by** its authors, who had noted it as a limit. It trained at 1, and the script's other table at the operator's 0.25.
 
 **Cause.** That rate is a part of each table's record, and goes with it.

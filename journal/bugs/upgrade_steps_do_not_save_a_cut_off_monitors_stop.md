@@ -1,5 +1,7 @@
 # A cut-off monitor's stop is refused though it is in time
 
+**Fixed in 0.10.0:** see [named-stops](../named-stops.md).
+
 **Open.** Found by an independent test of the fixes. An evaluator ends a phase together with a trainer, and its link is down for half a second. Its `stop_job()` raises, and neither `worker.stopped` nor `clear_stop()` avoids that.
 
 **Cause:** its request looks like [one that was meant for the next phase](stop_of_a_cut_off_worker_is_swallowed.md).

@@ -1,5 +1,7 @@
 # Values of zero examples weigh as one
 
+**Fixed in 0.10.0:** see [declared-fleets](../declared-fleets.md).
+
 **Open.** It is what remains of [a find](push_of_zero_examples_counts_as_one.md) by an independent test of the core. The sum of four examples is divided by five.
 
 **Cause.** The library and the protocol take 0 for "not given", and `WeightOf` gives 1 to such a step if it holds values. Only Python leaves zeros out. No fix has been tried. One would change the C API and the ledger's rules.

@@ -226,7 +226,7 @@ class Client:
         fields = {"token": token, "cursor": cursor, "stream": stream, "items": items}
         self.record("push", step=step_id, clipped=self.clipped, **fields)
         self.pending[step_id] = step.push(
-            updates, examples=len(items), cursor=cursor.encode(), clip_norm=self.clip_norm
+            updates, examples=len(items) or None, cursor=cursor.encode(), clip_norm=self.clip_norm
         )
         # A push must have finished with its arguments.
         rows.fill(7)

@@ -204,16 +204,6 @@ def keep_a_laggards_first_row(history):
     history.events["lagged"][0]["kept"].append([1, [1]])
 
 
-@trips(judge.only_late_stops_are_refused)
-def refuse_a_stop_before_any_is_cleared(history):
-    history.all.append({**history.events["joined"][0], "event": "stop_refused", "stopped": True})
-
-
-@trips(judge.only_late_stops_are_refused)
-def refuse_the_stop_of_a_worker_that_trains(history):
-    history.all.append({**history.applied[-1].push, "event": "stop_refused", "stopped": False})
-
-
 @trips(judge.status_tells_the_truth)
 def overstate_the_minimum(history):
     shift(history.events["status"][0], min_clock=1000)

@@ -446,40 +446,6 @@ def rows_age_behind_a_still_front(history):
                 yield f"{name(event)}: the row from {age} steps ago is {left}"
 
 
-def last_unstopped(history, life, before):
-    """The stop that a life is under came after any step that it saw saved, and then began another.
-
-    Only its first may be an older one that was extended to it.
-    """
-
-    def times(kind):
-        return [it["at"] for it in history.events[kind] if it["by"] == life and it["at"] < before]
-
-    if not times("stop_cleared"):
-        return -inf
-    began = max(times("begin"), default=-inf)
-    own = (step for step in history.applied if step.life == life)
-    return max((step.pushed_at for step in own if step.settled_at < began), default=-inf)
-
-
-@rule
-def only_late_stops_are_refused(history):
-    """Its worker is under a stop, which another has cleared before it pushed a saved step."""
-    pushes = [step.push for step in history.applied]
-    pushes += history.tallies_in(history.events["final"][0])
-    for refusal in history.events["stop_refused"]:
-        since = last_unstopped(history, refusal["by"], refusal["at"]) - history.skew
-        cleared = {}
-        for event in history.events["stop_cleared"]:
-            if event["by"] != refusal["by"] and (event["at"] > since or event["stray"]):
-                cleared.setdefault(event["by"], event["at"])
-        until = refusal["at"] + history.skew
-        if not refusal["stopped"]:
-            yield f"{name(refusal)}, which was under no stop"
-        elif not any(cleared.get(push["by"], inf) <= push["at"] <= until for push in pushes):
-            yield f"{name(refusal)}, though nobody had trained again"
-
-
 @rule
 def status_tells_the_truth(history):
     """Its minimum has been committed, and at the end it counts each saved example once."""

@@ -16,8 +16,6 @@ MEETING_SECONDS = 1.5
 
 class Wanderer(Client):
     met = 0  # Meetings are numbered by the time, so that a new process knows the next.
-    has_cleared = False  # Until then, an older stop may yet be extended to it.
-    has_stray_stop = False  # It timed out under another, so it may be cleared before it comes.
 
     def loop(self):
         self.tallies = self.patiently(self.worker.sparse, "tallies", 1)
@@ -26,8 +24,7 @@ class Wanderer(Client):
                 yield from super().loop()
             self.wander()
             self.worker.clear_stop()
-            self.record("stop_cleared", stray=self.has_stray_stop)
-            self.has_cleared, self.has_stray_stop = True, False
+            self.record("stop_cleared")
 
     def take_step(self, step, stream, parts):
         self.record("begin", clock=step.clock, bound=step.bound)
@@ -88,14 +85,10 @@ class Wanderer(Client):
             self.random.choice([self.meet, self.prefetch, self.poll])()
 
     def stop(self):
-        try:
-            self.worker.stop_job(timeout=self.random.choice([0, marks.TIMEOUT]))
-        except paceline.InvalidArgument as error:
-            if "earlier stop" not in str(error):
-                raise
-            self.record("stop_refused", stopped=self.worker.stopped)
-        except paceline.Unavailable:
-            self.has_stray_stop = self.worker.stopped or not self.has_cleared
+        # Calls within one second are one stop.
+        name, timeout = str(int(time.time())), self.random.choice([0, marks.TIMEOUT])
+        with suppress(paceline.Unavailable):
+            self.worker.stop_job(name, timeout)
 
     def prefetch(self):
         # The judge takes the reads of even lanes for a shard's own rows, unmended.

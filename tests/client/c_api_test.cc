@@ -81,6 +81,25 @@ TEST_F(CApiTest, AScaleThatWasLeftOutIsRefused) {
   EXPECT_THAT(Observe({.name = "d", .size = 1}), testing::ElementsAre(-1));
 }
 
+TEST_F(CApiTest, AnEmptyBatchHasAConstantOfItsOwn) {
+  Start(kLockstep);
+  const std::string path = job();
+  auto* worker = Make<paceline_worker>(paceline_connect, path.c_str(), "w", "", 60);
+  const paceline_table_options options{};
+  auto* dense = Make<paceline_table>(paceline_worker_dense, worker, "d", 1, &options, 60);
+  auto* step = Make<paceline_step>(paceline_worker_next, worker, nullptr, true, true, 60);
+  float value = 1;
+  const paceline_rows rows{dense, nullptr, 0, &value, 1};
+  const paceline_push_options empty{.examples = PACELINE_ZERO_EXAMPLES, .lr_scale = 1};
+  paceline_ticket* none = nullptr;
+  ASSERT_EQ(paceline_step_push(step, &rows, 1, &empty, &none), PACELINE_INVALID_ARGUMENT);
+  EXPECT_THAT(paceline_last_error(), testing::HasSubstr("Push nothing"));
+  value = 0;
+  auto* ticket = Make<paceline_ticket>(paceline_step_push, step, &rows, 1, &empty);
+  ASSERT_EQ(paceline_ticket_wait(ticket, 60), PACELINE_OK);
+  EXPECT_FALSE(connect(path, "later").found_trained());
+}
+
 TEST_F(CApiTest, APassCanDropItsShortBatch) {
   Start(kLockstep);
   const std::string path = job();

@@ -162,39 +162,3 @@ def test_a_barrier_gives_no_clock_to_a_paused_worker_that_has_never_trained(job)
         waiting.result()
         states = {it["name"]: it["state"] for it in paceline.status(job)["workers"]}
         assert states["scorer"] != "live"
-
-
-@pytest.mark.parametrize("has_trained", [False, True])
-def test_a_second_stop_is_the_same_decision_only_from_a_worker_whose_loop_has_ended(
-    job, has_trained
-):
-    paceline.set_mode("async", job)
-    with paceline.connect(job) as first, paceline.connect(job) as second:
-        if has_trained:
-            second.begin().push()
-        first.stop_job()
-        first.clear_stop()
-        second.dense("t", 1)  # The answer tells it of the stop.
-        with paceline.connect(job) as later:
-            second.stop_job()
-            for name, worker in enumerate((first, later)):
-                worker.dense(f"t{name}", 1)
-            assert (first.stopped, later.stopped) == (not has_trained, True)
-
-
-def test_a_stopped_worker_must_say_whether_it_stops_the_next_phase(job):
-    paceline.set_mode("async", job)
-    with paceline.connect(job) as first, paceline.connect(job) as second:
-        second.begin().push().wait()
-        first.stop_job()
-        first.clear_stop()
-        first.begin().push().wait()
-        second.tables()
-        with pytest.raises(paceline.InvalidArgument, match=r"clear_stop\(\) first"):
-            second.stop_job()
-        first.tables()
-        assert not first.stopped
-        second.clear_stop()
-        second.stop_job()
-        first.tables()
-        assert first.stopped

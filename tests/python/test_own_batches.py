@@ -69,7 +69,7 @@ def test_the_next_loop_over_an_iterator_gets_what_the_last_left(cluster, worker,
             if now != "unpushed":
                 train(step, key)
             if now == "stopped":
-                worker.stop_job()
+                worker.stop_job("early")
             elif now:
                 break
         worker.clear_stop()

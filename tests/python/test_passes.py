@@ -94,7 +94,7 @@ def failing_a_call(worker, _):
 
 
 def stopping(worker, _):
-    worker.stop_job()
+    worker.stop_job("early")
     worker.clear_stop()
 
 

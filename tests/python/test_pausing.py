@@ -104,7 +104,7 @@ def test_one_worker_stops_every_kind_of_loop(up, mode):
                 (turn if sources[rank] is None else turn[0]).push({table: [1]})
                 pushes += 1
                 if rank == 0 and pushes == 5:
-                    worker.stop_job()
+                    worker.stop_job("early")
             assert worker.stopped
             assert list(worker.steps(range(3))) == []
             with pytest.raises(paceline.Stopped):

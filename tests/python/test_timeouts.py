@@ -131,11 +131,11 @@ def test_a_stop_that_timed_out_counts_once(up):
     cluster = up(mode="async", shards=1)
     with cluster.connect("a") as a, cluster.connect("b") as b:
         with stalled(cluster), pytest.raises(paceline.Unavailable):
-            a.stop_job(timeout=0.1)
+            a.stop_job("first", timeout=0.1)
         while not (a.stopped and b.stopped):
             time.sleep(0.01)
         b.clear_stop()
-        a.stop_job()
+        a.stop_job("first")
         b.tables()
         assert not b.stopped
 
@@ -144,13 +144,22 @@ def test_a_stop_is_new_after_one_that_was_cleared_before_it_landed(up):
     cluster = up(mode="async", shards=1)
     with cluster.connect("a") as a:
         with stalled(cluster):
-            for clears in (True, False):
+            for name in "first", "second":
                 with pytest.raises(paceline.Unavailable):
-                    a.stop_job(timeout=0.1)
-                if clears:
+                    a.stop_job(name, timeout=0.1)
+                if name == "first":
                     a.clear_stop()
-        a.stop_job()
+        a.stop_job("second")
         assert a.stopped
+
+
+def test_an_unnamed_stop_is_final_before_it_has_landed_too(up):
+    cluster = up(mode="async", shards=1)
+    with cluster.connect("a") as a, stalled(cluster):
+        with pytest.raises(paceline.Unavailable):
+            a.stop_job(timeout=0.1)
+        with pytest.raises(paceline.InvalidArgument, match="final"):
+            a.clear_stop()
 
 
 def test_clearing_covers_a_stop_of_its_own_that_has_yet_to_land(up):
@@ -158,13 +167,13 @@ def test_clearing_covers_a_stop_of_its_own_that_has_yet_to_land(up):
     with cluster.connect("a") as a, cluster.connect("b") as b:
         with stalled(cluster):
             with pytest.raises(paceline.Unavailable):
-                a.stop_job(timeout=0.1)
+                a.stop_job("first", timeout=0.1)
             a.clear_stop()
         while not b.stopped:
             time.sleep(0.01)
         a.tables()
         assert not a.stopped
         b.clear_stop()
-        b.stop_job()
+        b.stop_job("second")
         a.tables()
         assert a.stopped

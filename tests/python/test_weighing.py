@@ -17,8 +17,13 @@ def test_a_lone_workers_cached_reads_do_not_damp_its_rate(up, mode, reads_again)
     assert (cluster.observe("t", range(20)) == 1).all()
 
 
-@pytest.mark.parametrize(("name", "move"), [(None, 1), ("tuner", 1), ("rank0", 1), ("rank4", 0.25)])
-def test_only_a_late_rank_is_weighed_with_a_fleet_that_has_closed(up, name, move):
+@pytest.mark.parametrize(
+    ("name", "size", "move"),
+    [(None, None, 1), ("rank0", None, 1), ("rank4", None, 1), (None, 4, 0.25), ("oak", 4, 0.25)],
+)
+def test_only_a_worker_that_declares_it_is_weighed_with_a_fleet_that_has_closed(
+    up, name, size, move
+):
     cluster = up(mode="async")
     cluster.run("set", "start_timeout=3600", "idle_timeout=3600")
 
@@ -32,8 +37,76 @@ def test_only_a_late_rank_is_weighed_with_a_fleet_that_has_closed(up, name, move
             worker.close()
 
     train([cluster.connect(f"rank{rank}") for rank in range(4)], range(5))
-    train([cluster.connect(name)], range(5, 10))
+    train([paceline.connect(cluster.job, name, workers=size)], range(5, 10))
     assert cluster.observe("t", range(10)).ravel().tolist() == [1] * 5 + [move] * 5
+
+
+def move_of(worker, step=None):
+    """How far one example moves a weight."""
+    table = worker.dense("t", 1, optimizer=paceline.SGD(lr=1), reduce="mean", age_aware=False)
+    worker.assign({table: [0]})
+    (step or worker.begin()).push({table: [-1]}, examples=1).wait()
+    return paceline.observe(worker.job).read({"t": None})["t"].item()
+
+
+def test_a_fleets_size_is_the_launchers_unless_the_script_gives_one(up, monkeypatch):
+    job = up(mode="async").job
+    with paceline.connect(job) as worker:
+        assert worker.workers is None
+    monkeypatch.setenv("WORLD_SIZE", "4")
+    with paceline.connect(job) as worker:
+        assert (worker.workers, move_of(worker)) == (4, 0.25)
+        worker.workers = 8
+        assert move_of(worker) == 0.125
+        assert [move_of(worker, step) for step, _ in worker.steps(paceline.Pass("p", 1, 1))] == [1]
+    with paceline.connect(job, workers=1) as worker:
+        assert move_of(worker) == 1
+
+
+@pytest.mark.parametrize(("size", "cause"), [("", "rank 3"), ("0", "'0'"), ("four", "'four'")])
+def test_a_rank_needs_a_fleets_size_for_steps_with_weight_outside_a_pass(
+    up, monkeypatch, size, cause
+):
+    job = up(mode="async").job
+    monkeypatch.setenv("RANK", "3")
+    monkeypatch.setenv("WORLD_SIZE", size)
+    with paceline.connect(job) as worker:
+        assert [move_of(worker, step) for step, _ in worker.steps(paceline.Pass("p", 1, 1))] == [1]
+        worker.begin().push().wait()
+        worker.begin().push({worker.dense("seen", 1): [1]}, weightless=True).wait()
+        step = worker.begin()
+        with pytest.raises(paceline.InvalidArgument, match=f"{cause}.*workers="):
+            move_of(worker, step)
+        worker.workers = 2
+        assert move_of(worker, step) == 0.5
+
+
+@pytest.mark.parametrize("size", [0, -1, 1.5, "2", 2**32])
+def test_a_bad_fleet_size_replaces_nobody(up, size):
+    job = up().job
+    with paceline.connect(job, "w") as worker:
+        with pytest.raises(paceline.InvalidArgument, match="workers must be"):
+            paceline.connect(job, "w", workers=size)
+        assert move_of(worker) == 1
+
+
+def test_an_empty_batch_may_push_only_zeros_and_they_weigh_nothing(up):
+    cluster = up(mode="lockstep", min_workers=2, silent_timeout=60)
+    with cluster.connect("full") as full, cluster.connect("empty") as empty:
+        for worker in full, empty:
+            worker.dense("w", 1, optimizer=paceline.SGD(lr=1), reduce="mean")
+            worker.sparse("rows", 1, optimizer=paceline.SGD(lr=1))
+            worker.dense("seen", 1)
+        full.begin().push({"w": [-8]}, examples=4)
+        step = empty.begin()
+        for table, values in {"w": [1], "rows": ([7], [[1]]), "seen": [1]}.items():
+            with pytest.raises(paceline.InvalidArgument, match=f"examples=0.*'{table}'.*nothing"):
+                step.push({table: values}, examples=0)
+        step.push({"w": [0], "rows": ([7], [[-0.0]])}, examples=0, lr_scale={"w": 2}).wait()
+        full.begin().push()
+        empty.begin().push({"seen": [1]}, examples=0, weightless=True).wait()
+    read = paceline.observe(cluster.job).read({"w": None, "seen": None})
+    assert (read["w"].item(), read["seen"].item()) == (2, 1)
 
 
 def test_the_laggard_of_two_skips_to_the_others_clock(up):

@@ -22,7 +22,7 @@ def trainer(job, first_stop):
             if count == 10:
                 if first_stop == "no":
                     break
-                me.stop_job()
+                me.stop_job("warm-up")
         me.clear_stop()
         print("second phase", flush=True)
         for step in me.steps():  # Until the evaluator says that it is enough.

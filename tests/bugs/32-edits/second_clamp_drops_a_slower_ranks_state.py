@@ -24,7 +24,7 @@ import verdict
 
 
 def work(job, rank, scratch):
-    os.environ["RANK"] = str(rank)
+    os.environ.update(RANK=str(rank), WORLD_SIZE="2")
     model = torch.nn.ParameterList([torch.zeros(1), torch.zeros(1)])
     with paceline.connect(job) as worker:
         optimizer = pt.Optimizer(torch.optim.SGD(model, 1), model, worker, workers=2)

@@ -34,7 +34,7 @@ def main(job, folder, control):
             for step, batch in worker.steps(loader):
                 step.push({seen: ([10 * epoch + batch], np.ones(1))})
                 if (epoch, batch) == (0, 4) and not control:
-                    worker.stop_job()
+                    worker.stop_job("phase")
             worker.clear_stop()
     trained = paceline.observe(job).read({"seen": [1, 2, 3, 4, 11, 12, 13, 14]})["seen"] != 0
     print(f"{trained.sum()} of 8 batches were trained")

@@ -47,7 +47,7 @@ def main():
                     if batch == last and CONTROL:
                         break
                     if batch == last:
-                        worker.stop_job()
+                        worker.stop_job(f"at {last}")
                 worker.clear_stop()
         counts = paceline.observe(job).read({"seen": np.arange(BATCHES)})["seen"].ravel()
         print("never trained:", np.flatnonzero(counts == 0))

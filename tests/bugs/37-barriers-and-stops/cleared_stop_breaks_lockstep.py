@@ -37,7 +37,7 @@ def rank(job, i, together, done):
             step.push({table: ([999], [[-1]])}, examples=1)
         together.wait(30)
         if i == 0 and not CONTROL:
-            worker.stop_job()
+            worker.stop_job("phase")
         while not (worker.stopped or CONTROL):
             time.sleep(0.01)
         worker.clear_stop()

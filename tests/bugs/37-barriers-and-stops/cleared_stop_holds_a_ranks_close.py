@@ -29,7 +29,7 @@ def train(job, rank):
         with worker.paused():
             if rank == 0:
                 need(pushed.wait(120), "rank 1 goes on while rank 0 validates")
-                worker.stop_job()
+                worker.stop_job("phase")
         if rank == 0:
             return ended.wait(30)
         try:

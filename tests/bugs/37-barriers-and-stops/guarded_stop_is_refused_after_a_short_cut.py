@@ -1,13 +1,11 @@
-"""Two ranks decide together to end a phase. Each writes `if not worker.stopped: worker.stop_job()`,
-as the changelog and the error advise, then clear_stop(), and trains the next phase. One's link is
+"""Two ranks decide together to end a phase. Each calls stop_job("phase") unless it is stopped
+already, then clear_stop(), and trains the next phase. One's link is
 down for half a second, and its call raises InvalidArgument, which ends the script. It made the call
 while `stopped` was false, before the other made its own. With --control the link stays up.
 Failovers of the coordinator do the same, in about every run of several.
 
 Kind: needless error
-Promise: docs/python.md: "Ranks may all call it". CHANGELOG.md's upgrade step: "write
-  `if not worker.stopped:`". The error: "make it only while worker.stopped is false".
-Cause: every request had `extends`, so the ledger refused one that only arrived late.
+Promise: docs/python.md: all ranks may make a stop of one name.
 """
 
 import sys
@@ -35,7 +33,7 @@ with me.paused():
     try:
         if not me.stopped:
             Path(name + ".asks").touch()
-            me.stop_job()
+            me.stop_job("phase")
     except paceline.InvalidArgument as error:
         print(error); Path("refused").touch()
     me.clear_stop()

@@ -42,13 +42,13 @@ def main():
         with monitor.paused():
             wait_until(lambda: steps[0] > 5, "the first phase runs")
             if CONTROL:
-                monitor.stop_job(timeout=30)
+                monitor.stop_job("first", timeout=30)
             else:
                 nodes = [n["pid"] for n in paceline.status(job)["nodes"] if n["role"] == "replica"]
                 for pid in nodes:
                     os.kill(pid, signal.SIGSTOP)
                 try:
-                    monitor.stop_job(timeout=0.5)
+                    monitor.stop_job("first", timeout=0.5)
                     need(False, "the first stop times out")
                 except paceline.Unavailable:
                     pass
@@ -56,12 +56,12 @@ def main():
                     os.kill(pid, signal.SIGCONT)
             wait_until(lambda: steps[1] > 20, "the second phase runs")
             time.sleep(65) if "--minute" in sys.argv else monitor.assign({note: [1]})
-            monitor.stop_job(timeout=30)
+            monitor.stop_job("second", timeout=30)
             before = steps[1]
             wait_until(lambda: not thread.is_alive() or steps[1] - before > 200, "a verdict")
             print(f"stop_job() returned. The trainer has saved {steps[1] - before} steps since")
             goes_on = thread.is_alive()
-            trainer.stop_job()
+            trainer.stop_job("end")
             thread.join()
             return goes_on
 

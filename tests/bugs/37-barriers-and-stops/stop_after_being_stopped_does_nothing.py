@@ -8,10 +8,6 @@ w1 calls clear_stop() first.
 Kind: wrong answer (a confirmed call has no effect)
 Needs: plain use, with two phases and a worker that trains only the first
 Promise: docs/python.md, worker.stop_job(): "Ends the loop of every connected worker" (L54).
-  CHANGELOG.md, 0.9.0: "`stop_job()` works after another worker's earlier stop".
-Cause: src/core/protocol/client/stops.h, Stops::Request, takes the first request of a worker whose
-  loop was stopped for a late copy of that stop, with no limit in time or steps. Ledger::Run then
-  counts no new stop, so whoever has cleared the old one goes on.
 """
 
 import paceline
@@ -36,7 +32,7 @@ def main():
     ):
         w0.dense("t", size=1)
         need(train(w0, 2) and train(w1, 2), "both train")
-        w0.stop_job()
+        w0.stop_job("first phase")
         wait_until(lambda: w1.stopped, "w1 hears of the stop")
         need(train(w0, 2) + train(w1, 2) == 0, "the first stop ends both loops")
         w0.clear_stop()
@@ -45,12 +41,7 @@ def main():
         with w1.paused():
             need(train(w0, 50) >= 50, "w0 trains the second phase")
             w1.tables()  # w1 has seen all of that.
-            try:
-                w1.stop_job()
-            except paceline.InvalidArgument as error:
-                need(not CONTROL and "clear_stop() first" in str(error), "it says what to write")
-                w1.clear_stop()
-                w1.stop_job()
+            w1.stop_job()
             w0.tables()  # And w0 has seen whatever the call did.
             after = train(w0, 50)
         print(f"after w1's stop_job(), w0 took {after} steps, and w0.stopped is {w0.stopped}")

@@ -31,7 +31,7 @@ def train(job, rank):
         for step in worker.steps():
             step.push()
             if rank == 0 and step.clock == 3:
-                worker.stop_job()
+                worker.stop_job("phase")
         worker.barrier("phase", 1, timeout=120)
         if CONTROL:
             worker.clear_stop()

@@ -1,14 +1,12 @@
-"""A cut-off worker's stop_job() counts as an earlier stop, until a later step is saved.
+"""A cut-off worker's stop must not count as an earlier one that it has not heard of.
 
-The trainer ends a first phase with stop_job() and clears it, while a monitor's link is down. The
-monitor then calls stop_job(). That returns once the link is back, before the trainer has saved a
-step of its second phase, and the trainer is not stopped. With --control the link stays up.
+The trainer ends a first phase with a named stop and clears it, while a monitor's link is down. The
+monitor then makes one of another name. That returns once the link is back, before the trainer has
+saved a step of its second phase, and the trainer is not stopped. With --control the link stays up.
 
 Kind: wrong answer
 Promise: docs/python.md: stop_job() "ends the loop of every connected worker".
 """
-
-# Open: the job cannot tell it from the slow request of a rank that decided with the trainer.
 
 import sys
 from pathlib import Path
@@ -25,7 +23,7 @@ def wait(name):
 TRAINER = """
 me = paceline.connect("workers", "trainer")
 wait("cut")
-me.stop_job()
+me.stop_job("first phase")
 me.clear_stop()
 Path("cleared").touch()
 wait("returned")
@@ -39,7 +37,7 @@ with me.paused():
     wait("cleared")
     if "--hear" in sys.argv: me.tables()
     Path("asking").touch()
-    me.stop_job()
+    me.stop_job("second phase")
     Path("returned").touch()
     time.sleep(60)
 """

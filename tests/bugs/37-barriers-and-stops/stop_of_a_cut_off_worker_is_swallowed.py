@@ -6,8 +6,7 @@ trainer trains on for ever. With --repeat the call times out, and is repeated. W
 the link stays up.
 
 Kind: wrong answer
-Promise: docs/python.md: stop_job() "ends the loop of every connected worker". A call that counts as
-  an earlier stop raises InvalidArgument "once another has cleared that stop and saved a step".
+Promise: docs/python.md: stop_job() "ends the loop of every connected worker".
 """
 
 # Variants: --repeat
@@ -30,7 +29,7 @@ TRAINER = """
 me = paceline.connect("workers", "trainer")
 table = me.dense("w", 1)
 wait("first phase over")
-me.stop_job()
+me.stop_job("first phase")
 me.clear_stop()
 for step in me.steps():
     step.push({table: [1]}).wait()
@@ -71,7 +70,7 @@ def main():
     answer, commits = Path("answer").read_text(), rig.status()["version"] - before
     print(f"stop_job() {answer}; the trainer's loop ended: {stopped}; commits since: {commits}")
     need(stopped or commits > 20, "the trainer runs")
-    return not stopped and (answer == "returned" or CONTROL)
+    return not stopped
 
 
 conclude(main)

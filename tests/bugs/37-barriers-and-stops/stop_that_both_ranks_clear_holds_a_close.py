@@ -6,9 +6,7 @@ do. With --control only rank 1 does.
 Kind: stall
 Needs: plain use
 Promise: docs/python.md, worker.stop_job(): "Ends the loop of every connected worker"
-Cause: Pushers::GoOnWithout in coordinator/worker_watch.cc also needs `paused.stopped()`.
 """
-# Open: stall.
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -29,7 +27,7 @@ def train(job, rank):
         with worker.paused():
             if rank == 0:
                 need(pushed.wait(120), "rank 1 goes on while rank 0 validates")
-                worker.stop_job()
+                worker.stop_job("phase")
         if rank == 0:
             if not CONTROL:
                 worker.clear_stop()

@@ -1,14 +1,11 @@
 """A monitor's stop_job() stops the trainer, but its link fails before the answer. The trainer
-clears the stop and saves a step, and the job runs 8,640 more commands. When the link is back the
-call raises InvalidArgument about "an earlier stop", though it was the only one and took effect.
-To follow the error's advice stops the job twice. With --control there are 160 commands.
+clears the stop and saves a step, and the job runs 8,640 more commands, so it forgets the outcome.
+When the link is back the call must return, and must not stop the job twice. With --control there
+are 160 commands.
 
 Kind: needless error
-Promise: docs/python.md: only a call that counts as an earlier stop raises InvalidArgument.
-Cause: IsRepeatable runs a stop again once its outcome is forgotten. A monitor's request
-  has `extends`, so StopError refuses the repeat.
+Promise: docs/python.md: a call counts as an earlier stop of its name that has reached the caller.
 """
-# Open: needless error.
 
 import sys
 import time
@@ -29,7 +26,7 @@ M = (
 me=paceline.connect("workers","mon")
 with me.paused():
     Path("up").touch(); wait("cut")
-    try: me.stop_job(timeout=120); r="returned"
+    try: me.stop_job("enough", timeout=120); r="returned"
     except Exception as e: r=repr(e)
 Path("r").write_text(r)
 """
@@ -67,7 +64,8 @@ def main():
     wait_until(Path("r").exists, "r", 40)
     time.sleep(0.1)
     print(Path("r").read_text())
-    return "InvalidArgument" in Path("r").read_text()
+    stops = str(rig.cli("events")).count("stopped the workers' loops")
+    return Path("r").read_text() != "returned" or stops != 1
 
 
 conclude(main)

@@ -31,7 +31,7 @@ def main():
         for pid in replicas:
             os.kill(pid, signal.SIGSTOP)
         with contextlib.suppress(paceline.Unavailable):
-            worker.stop_job(timeout=120 if CONTROL else 1)
+            worker.stop_job("phase", timeout=120 if CONTROL else 1)
         for pid in replicas:  # Later, so that clear_stop() may wait for them.
             threading.Timer(1, os.kill, (pid, signal.SIGCONT)).start()
         worker.clear_stop()

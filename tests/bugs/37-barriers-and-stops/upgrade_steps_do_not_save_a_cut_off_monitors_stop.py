@@ -1,13 +1,10 @@
 """An evaluator that never trains ends a phase together with a trainer, and its link is down for
-half a second. Its `if not worker.stopped: worker.stop_job()` raises InvalidArgument. With --clear
-it calls clear_stop() first, and is refused too. With --control the link stays up.
+half a second. Both give the stop one name, so its late call is neither refused nor a second stop.
+With --clear it calls clear_stop() first. With --control the link stays up.
 
 Kind: needless error
-Promise: CHANGELOG.md's upgrade step for such a worker: "Call clear_stop() first to stop them, or
-  else write `if not worker.stopped:`". The error gives the same advice.
-Cause: both act on what the worker has heard, and it has not heard of the stop.
+Promise: docs/python.md: a call counts as an earlier stop of its name that has reached the caller.
 """
-# Open: needless error.
 
 # Variants: --clear
 
@@ -29,7 +26,7 @@ me = paceline.connect("workers", "trainer")
 table = me.dense("w", 1)
 Path("trainer up").touch()
 wait("end")
-me.stop_job()
+me.stop_job("first phase")
 me.clear_stop()
 for step in me.steps():
     step.push({table: [1]}).wait()
@@ -43,7 +40,7 @@ with me.paused():
     wait("end")
     try:
         if "--clear" in sys.argv: me.clear_stop()
-        if not me.stopped: me.stop_job()
+        if not me.stopped: me.stop_job("first phase")
     except paceline.InvalidArgument: Path("refused").touch()
     Path("done").touch()
 """
@@ -62,7 +59,9 @@ def main():
         time.sleep(0.5)
         rig.heal()
     wait_until(Path("done").exists, "stop_job() ends")
-    return Path("refused").exists()
+    return (
+        Path("refused").exists() or str(rig.cli("events")).count("stopped the workers' loops") != 1
+    )
 
 
 conclude(main)

@@ -1,24 +1,31 @@
-"""Counters with an expiry forget nothing under weightless pushes, if another table has one too.
+"""All tables age by one clock, which weightless pushes move only if they reach every table with an
+expiry. So counters keep their rows while a model beside them is only scored, and expire once it
+trains again.
 
-With --control the model has no expiry.
+With --control the model has no expiry, and the counters expire at once.
 
-Promise: docs/python.md: a row is forgotten once more than so many clocks have passed
-Cause: all tables age by one clock, which scoring must not move for the model.
+Limit: docs/tables.md (Expiry)
 """
 
-# Open: broken promise.
 import paceline
 
 import verdict
 
 
 def main(job, _, control):
+    def kept():
+        return paceline.observe(job).read({"counts": range(50)})["counts"].sum()
+
     with paceline.connect(job) as worker:
         worker.sparse("model", 1, optimizer=paceline.SGD(), expire_after=0 if control else 50)
         counts = worker.sparse("counts", 1, expire_after=5)
         for step, key in worker.steps(range(60)):
             step.push({counts: ([key], [[1]])}, weightless=True)
-    return bool(paceline.observe(job).read({"counts": range(50)})["counts"].any())
+        after_scoring = kept()
+        for step, key in worker.steps(range(10)):
+            step.push({"model": ([key], [[1]])}, examples=1)
+    print(f"of 50 counts, {after_scoring} outlast scoring, and {kept()} training")
+    return bool(after_scoring != (0 if control else 50) or kept())
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

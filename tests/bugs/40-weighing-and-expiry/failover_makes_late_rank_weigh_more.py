@@ -7,10 +7,7 @@ examples then move their rows by 1, not by a quarter. With --control a standby i
 
 Kind: wrong answer
 Needs: ordinary fault
-Promise: C51, docs/modes.md (A rank that ends alone): "A rank that joins within `start_timeout` of
-  the first counts its steps from the run's first clock".
-Cause: src/core/protocol/coordinator/fleet_gauge.cc. `start_` lives only in the active coordinator,
-  so its successor sends no `first_clock`.
+Promise: docs/modes.md (A rank that ends alone): with `workers=`, every example counts the same.
 """
 
 import os
@@ -29,7 +26,7 @@ RANKS, BATCHES = 4, 160
 
 def rank(job, i, done):
     time.sleep(4 if i == 0 else 0)
-    with paceline.connect(job, f"rank{i}") as worker:
+    with paceline.connect(job, f"rank{i}", workers=RANKS) as worker:
         sgd = paceline.SGD(lr=1, age_aware=False)
         table = worker.sparse("t", dim=1, optimizer=sgd, reduce="mean")
         for step, n in worker.steps(range(BATCHES)):

@@ -8,13 +8,9 @@ thaw before they are given up.
 
 Kind: wrong answer
 Needs: an ordinary fault (a pause or cut of the early ranks, while a late one starts)
-Promise: docs/modes.md (A rank that ends alone): "its n-th step is weighed as the others' n-th steps
-  were", and "A rank that joins within `start_timeout` of the first counts its steps from the run's
-  start". Nobody was killed here, and nobody has left.
-Cause: JoinFleet in fleet.cc begins a new run if nobody trains, and their return does not undo it.
+Promise: docs/modes.md (A rank that ends alone): with `workers=`, every example counts the same.
 """
 
-# Open: wrong answer.
 import signal
 import subprocess
 import sys
@@ -26,7 +22,7 @@ import verdict
 HALF = 30
 EARLY = """
 import sys, paceline
-workers = [paceline.connect(sys.argv[1]) for _ in range(2)]
+workers = [paceline.connect(sys.argv[1], workers=3) for _ in range(2)]
 for worker in workers:
     worker.sparse("t", 1, optimizer=paceline.SGD(lr=1), reduce="mean", age_aware=False)
 for line in sys.stdin:
@@ -63,7 +59,7 @@ def main():
         scorer.begin().push({"scores": ([0], [1])}, weightless=True).wait(120)
         early.send_signal(signal.SIGSTOP)
         verdict.wait_until(lambda: verdict.CONTROL or dead() == 2, "they are declared dead")
-        with paceline.connect(job) as late:
+        with paceline.connect(job, workers=3) as late:
             late.sparse("t", 1, optimizer=paceline.SGD(lr=1), reduce="mean", age_aware=False)
             early.send_signal(signal.SIGCONT)
             for step, number in late.steps(range(2 * HALF)):

@@ -7,9 +7,7 @@ though the others' steps 31 to 60 weighed 1/3. With --control the two thaw befor
 
 Kind: wrong answer
 Needs: an ordinary fault (a pause or cut of the early ranks, while a late one starts)
-Promise: docs/modes.md (A rank that ends alone): "its n-th step is weighed as the others' n-th steps
-  were", and "A rank that joins within `start_timeout` of the first counts its steps from the run's
-  start". Nobody was killed here.
+Promise: docs/modes.md (A rank that ends alone): with `workers=`, every example counts the same.
 """
 
 import signal
@@ -23,7 +21,7 @@ import verdict
 HALF = 30
 EARLY = """
 import sys, paceline
-workers = [paceline.connect(sys.argv[1]) for _ in range(2)]
+workers = [paceline.connect(sys.argv[1], workers=3) for _ in range(2)]
 for worker in workers:
     worker.sparse("t", 1, optimizer=paceline.SGD(lr=1), reduce="mean", age_aware=False)
 for line in sys.stdin:
@@ -56,7 +54,7 @@ def main():
         for number in range(HALF):
             early_step(number)
         early.send_signal(signal.SIGSTOP)
-        with paceline.connect(job) as late:
+        with paceline.connect(job, workers=3) as late:
             late.sparse("t", 1, optimizer=paceline.SGD(lr=1), reduce="mean", age_aware=False)
             verdict.wait_until(lambda: verdict.CONTROL or dead() == 2, "they are declared dead")
             early.send_signal(signal.SIGCONT)

@@ -8,12 +8,7 @@ examples moves its row by about 1/7. Six close. The eighth joins two seconds lat
 
 Kind: wrong answer
 Needs: plain use
-Promise: C51, docs/modes.md (A rank that ends alone): a late rank's "n-th step is weighed as one of
-  as many as the fleet had at its n-th clock, so every example counts the same. A rank that joins
-  within `start_timeout` of the first counts its steps from the run's first clock".
-Cause: src/core/protocol/client/fleet_history.h. Each worker builds the history from its own views,
-  and FleetGauge::FillView (coordinator/fleet_gauge.cc) sends the first clock with only the present
-  size.
+Promise: docs/modes.md (A rank that ends alone): with `workers=`, every example counts the same.
 """
 
 # Variants: --all-left
@@ -28,7 +23,7 @@ RANKS, STEPS = 8, 10
 
 
 def join(job, rank):
-    worker = paceline.connect(job, f"rank{rank}")
+    worker = paceline.connect(job, f"rank{rank}", workers=RANKS)
     worker.sparse("t", 1, optimizer=paceline.SGD(lr=1), reduce="mean", age_aware=False)
     return worker
 

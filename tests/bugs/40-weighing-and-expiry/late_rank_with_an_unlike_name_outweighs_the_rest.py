@@ -4,11 +4,9 @@
 With --control the names differ only in a digit.
 Kind: wrong answer
 Needs: plain use
-Promise: docs/modes.md (A rank that ends alone): "every example counts the same"
-Cause: once all have closed, only its name tells a late rank from the first worker of a new run.
+Promise: docs/modes.md (A rank that ends alone): with `workers=`, every example counts the same.
 """
 
-# Open: wrong answer.
 import paceline
 
 import verdict
@@ -18,7 +16,7 @@ STEPS = 10
 
 
 def train(job, ranks):
-    workers = {rank: paceline.connect(job, NAMES[rank]) for rank in ranks}
+    workers = {rank: paceline.connect(job, NAMES[rank], workers=len(NAMES)) for rank in ranks}
     for worker in workers.values():
         worker.sparse("t", 1, optimizer=paceline.SGD(lr=1), reduce="mean", age_aware=False)
     verdict.wait_until(

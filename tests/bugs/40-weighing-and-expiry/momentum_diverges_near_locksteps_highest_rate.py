@@ -1,14 +1,16 @@
-"""Under a bound, SGD with momentum diverges at a rate of 3.6. Lockstep takes up to 3.8.
+"""Old gradients narrow the range of stable rates. SGD with momentum takes a rate of 3.6 in
+lockstep, and can diverge at it under a bound, with one slow step in five. Half of it is stable.
 
-With --control the mode is lockstep.
-Kind: broken promise
-Needs: plain use (a rate near the limit, and one slow step in five)
-Promise: docs/modes.md: `paceline mode` switches a job, "and the learning rate needs no change"
-Cause: the lead spreads an old gradient over more clocks, but leaves its first move as it was.
+With --control both runs are in lockstep.
+Limit: docs/modes.md (Choosing a mode)
 """
 
-# Open: broken promise.
 import quadratic
 import verdict
 
-verdict.conclude(quadratic.diverges, 3.6, 0.2)
+
+def main():
+    return quadratic.diverges(3.6, 0.2, mode="lockstep") or quadratic.diverges(1.8, 0.2)
+
+
+verdict.conclude(main)

@@ -7,13 +7,10 @@ With --control it also connects only then, and they weigh 1.
 
 Kind: wrong answer, as in 0.8.0
 Needs: an ordinary fault (a launch is killed within `start_timeout`, and a smaller one follows)
-Promise: docs/modes.md (A rank that ends alone): "Once all others have left ... Any other newcomer
-  then begins a new run", and "A lone worker's batch is always a whole clock"
-Cause: JoinFleet in src/core/protocol/ledger/fleet.cc fixes a newcomer's turn at its join, when
-  AnyoneTrains still counts the killed.
+Promise: docs/modes.md (A rank that ends alone): a new name is a newcomer, and "A lone worker's
+  batch is always a whole clock"
 """
 
-# Open: wrong answer, as in 0.8.0.
 import subprocess
 import sys
 

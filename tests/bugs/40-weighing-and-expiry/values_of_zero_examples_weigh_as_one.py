@@ -1,25 +1,22 @@
-"""A push that says examples=0 weighs as one example if its values are not all zeros.
+"""A push that says examples=0 must not weigh as one example, even if its values are not all zeros.
+
+A rank with an empty batch still has the gradient of a penalty on the weights. That push is refused,
+and the rank then pushes nothing. With --zeros it has only zeros, which pass and weigh nothing.
+--control has the other rank push the penalty.
 
 Promise (tables.md): reduce="mean" divides by "a whole clock's examples". Only a push *without*
-examples= is said to weigh as one (python.md). A rank with an empty batch still has the gradient of
-a penalty on the weights, and then shrinks the fleet's.
-Cause: the library takes 0 for "not given", and WeightOf gives 1 to such a step if it has values.
-
---zeros hands the C API dense zeros with 0 examples, which is all that a C program can say.
---control has the other rank push those values.
+examples= weighs as one (python.md).
 """
 
-# Open: wrong answer.
 # Variants: --zeros
 
 import sys
 
 import paceline
 
-from verdict import CONTROL, conclude
+from verdict import CONTROL, conclude, need
 
-# For None, Python sends 0 and leaves no zeros out.
-PENALTY, EXAMPLES = (0, None) if "--zeros" in sys.argv else (4, 0)
+PENALTY = 0 if "--zeros" in sys.argv else 4
 
 
 def main():
@@ -29,10 +26,16 @@ def main():
             rank.dense("w", 1, optimizer=paceline.SGD(lr=1), reduce="mean")
         full, empty = (rank.begin(60) for rank in ranks)
         full.push({"w": [40 + PENALTY if CONTROL else 40]}, examples=4)
-        empty.push({} if CONTROL else {"w": [PENALTY]}, examples=EXAMPLES).wait(60)
+        try:
+            empty.push({} if CONTROL else {"w": [PENALTY]}, examples=0).wait(60)
+            pushed = 40 + PENALTY
+        except paceline.InvalidArgument as error:
+            need(PENALTY and "Push nothing" in str(error), "the error says what to write")
+            empty.push().wait(60)
+            pushed = 40
         for rank in ranks:
             rank.close()
-        examples = (40 + PENALTY) / -paceline.observe(job).read({"w": None})["w"][0]
+        examples = pushed / -paceline.observe(job).read({"w": None})["w"][0]
         print(f"the sum of 4 examples was divided by {examples:.2f}")
         return examples != 4
 

@@ -2,12 +2,9 @@
 
 Promise (checkpoints.md): the mode goes on from the checkpoint "with changes still ahead", and a
 rollback takes it back.
-Cause: Ledger::BeginRollback takes only the last entry of the checkpoint's schedule.
 
 --control takes the checkpoint once the change is in force.
 """
-
-# Open: steps that were to run in lockstep run in async.
 
 import paceline
 

@@ -1,14 +1,13 @@
 """The operator lowers the rate of all tables, and later drops one. The restarted script makes it
-again, and trains it at the old rate, while its other table has the new one.
+again. It is a new table, so it has its declared rate, and `table drop` says so.
 
 With --control nothing is dropped.
-Kind: wrong answer
-Needs: plain use
-Promise: docs/cli.md: "A restarted script may name the old rate or the new, and trains at the new"
-Cause: the operator's rate is a part of each table's record, and goes with it.
+Limit: docs/tables.md (Listing, changing and dropping)
 """
 
-# Open: wrong answer.
+import subprocess
+import sys
+
 import paceline
 
 import verdict
@@ -28,10 +27,12 @@ def main(job, scratch, control):
     paceline.set_lr(0.25, job)
     verdict.wait_until(lambda: launch(job) == [0.25, 0.25], "the new rate is in force")
     if not control:
-        paceline.drop_table("b", job)
+        command = [sys.executable, "-m", "paceline", "table", "drop", "b", "--job", job]
+        if "its rate" not in subprocess.check_output(command, text=True):
+            return True
     rates = launch(job)
     print("the operator's rate is 0.25, and the tables train at", rates)
-    return rates != [0.25, 0.25]
+    return rates != [0.25, 0.25 if control else 1]
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

@@ -44,7 +44,7 @@ class Module(lightning.LightningModule):
     def training_step(self, dataloader_iter):
         items = next(dataloader_iter)[0]
         if self.stops and self.global_step == ITEMS + 1:
-            self.optimizer.stop_job()
+            self.optimizer.stop_job("phase")
         return -self.seen[self.current_epoch, items].sum()
 
 

@@ -25,7 +25,7 @@ def main():
             def __iter__(self):
                 for batch in stream:
                     if batch == 5:
-                        other.stop_job()
+                        other.stop_job("phase")
                         worker.tables()  # The worker has heard of it.
                     yield batch
 

@@ -29,8 +29,8 @@ def train(job, me, lr, slow):
     return max(losses)
 
 
-def diverges(lr, slow):
-    mode = "lockstep" if verdict.CONTROL else "auto"
+def diverges(lr, slow, mode="auto"):
+    mode = "lockstep" if verdict.CONTROL else mode
     with (
         paceline.local_cluster(1, mode=mode, min_workers=WORKERS) as job,
         multiprocessing.get_context("fork").Pool(WORKERS) as pool,

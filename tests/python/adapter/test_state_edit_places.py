@@ -240,7 +240,7 @@ def test_an_edit_after_a_stopped_loop_is_refused_until_the_stop_is_cleared(job, 
         for batch in optimizer.steps(items("day") if source == "pass" else [[0]] * 6):
             model(batch).backward()
             optimizer.step()
-            optimizer.stop_job()
+            optimizer.stop_job("early")
         with pytest.raises(paceline.InvalidArgument, match="clear_stop"), optimizer.editing("end"):
             model.mark.data.zero_()
         assert in_job(job, "mark") == [4] * 4

@@ -260,7 +260,7 @@ def test_epochs_that_were_left_are_over_once_the_weights_have_changed_since(job,
                 if state["seen"][-1] == 2:
                     if leaves_by == "break":
                         break
-                    optimizer.stop_job()
+                    optimizer.stop_job("early")
             optimizer.worker.clear_stop()
             if then == "edits":
                 with optimizer.editing("the best"):

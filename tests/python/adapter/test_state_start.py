@@ -437,6 +437,7 @@ def test_a_worker_takes_the_rank_of_one_that_turns_out_to_be_dead(fault):
 
 def test_the_rank_is_the_environments_by_default(job, monkeypatch):
     monkeypatch.setenv("RANK", "0")
+    monkeypatch.setenv("WORLD_SIZE", "1")
     for first in (1, 2):
         with launch(job, Tally(first)):
             assert in_job(job) == [first] * ROWS

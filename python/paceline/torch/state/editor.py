@@ -207,7 +207,8 @@ class Editor:
             raise InvalidArgument(
                 "the job has not taken this edit, since stop_job() came before the end of the last "
                 "loop. Write `if worker.stopped: break` before it, and a restart trains the rest "
-                "and then makes the edit. To do without the rest, call worker.clear_stop() first"
+                "and then makes the edit. To do without the rest, name the stop and call "
+                "worker.clear_stop() first"
             )
 
     def _is_cut_short(self) -> bool:

@@ -1,0 +1,31 @@
+# A stop has a name
+
+## The problem
+
+Ranks that decide together each call `stop_job()`, and a slow one's call must not end the phase that the others have begun since. A monitor's call for that
+later phase must end it. The two requests looked alike, so the client guessed from whether it had ever asked for a step, had looped since, and had asked before. The ledger refused what was still in doubt.
+Each fix moved the fault. Three scripts in `tests/bugs/37-barriers-and-stops` were left: a stop that stopped nobody, one that took effect and was reported as refused, and a refusal that its own advice could not cure.
+
+## The choice
+
+The caller says which stop it means. A call counts as an earlier stop only if one of that name has reached the caller, which the ledger knows from the member that the caller first was.
+What the caller has heard plays no part, so a cut link changes nothing, and a request that is sent again after its outcome was forgotten is harmless. The ledger keeps hashes of the latest 1,024 names, and refuses no stop.
+
+A stop with no name is final, so a second one cannot hurt those that the first has reached. Early stopping, the usual case, needs no change. Only a script that calls `clear_stop()` must name its stops, and it is told so.
+
+These were weighed, and not built:
+
+| option | why not |
+|---|---|
+| A name is used once in a job's life | Tomorrow's run of the same script could not end its first phase |
+| A name stops each worker once, whoever calls | A monitor that is started again could not stop a trainer which had cleared its predecessor's stop |
+| Refuse a name that the caller has cleared | A late rank may rightly clear first and call then. The call logs that it has stopped nobody anew |
+| `clear_stop()` waits for its own stop that timed out | It has no timeout, and would hang in an outage. It notes the name instead, and that stop counts as cleared when it comes, unless another has come with it |
+
+As in 0.9.0, a repeat of the latest stop also reaches the workers that have connected since. A repeat of an older one does not, since they belong to a later phase.
+
+## The held close
+
+In lockstep, ranks that all pause before a clock take it together. One that had pushed that clock and closed after a stop waited for `start_timeout`, if the paused rank had cleared the stop.
+The plan was to go on once all who have pushed are closing. That is too wide: a rank that validates faster, pushes the run's last step and closes would make the other take that step alone, at twice the weight.
+So the coordinator goes on only if each of them closes with no step since a stop.
