@@ -48,7 +48,7 @@ class Forgetting : public LedgerTest {
 
   template <typename Record>
   std::optional<Record> LookUp(ArchiveKey key) {
-    std::vector<uint64_t> keys(64);
+    std::vector<uint64_t> keys(RowsOfEntry({.record = std::string(2 * kMaxCursorBytes, ' ')}));
     std::iota(keys.begin(), keys.end(), key);
     const TableKeys wanted{&ArchiveSpec(), keys};
     const ReadPlan plan(std::span(&wanted, 1), 2);

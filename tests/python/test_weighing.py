@@ -91,7 +91,8 @@ def test_a_bad_fleet_size_replaces_nobody(up, size):
 
 
 def test_an_empty_batch_may_push_only_zeros_and_they_weigh_nothing(up):
-    cluster = up(mode="lockstep", min_workers=2, silent_timeout=60)
+    cluster = up(mode="lockstep", min_workers=2)
+    cluster.run("set", "silent_timeout=60")
     with cluster.connect("full") as full, cluster.connect("empty") as empty:
         for worker in full, empty:
             worker.dense("w", 1, optimizer=paceline.SGD(lr=1), reduce="mean")

@@ -198,11 +198,13 @@ TEST_P(LastRank, WeighsItsStepsAsTheOthersDidUntilItHasTakenAsMany) {
   EXPECT_LE(worker(0).last_saved().fleet, 1);
 }
 
-TEST_P(LastRank, CountsWhileItLoadsAndMakesUpForItsLateStart) {
+TEST_P(LastRank, CountsWhileItLoadsAndEndsInTheFleetThatItDeclares) {
   plan_.bound = GetParam();
   Start(1);
   RunFor(3s);
-  job_->StartWorker("w1", plan_.habits).IdleFor(3s);
+  Habits late = plan_.habits;
+  late.declared_workers = 2;
+  job_->StartWorker("w1", late).IdleFor(3s);
   RunFor(2s);
   EXPECT_EQ(worker(0).last_saved().fleet, 2);
   worker(0).Leave();
