@@ -29,3 +29,6 @@ As in 0.9.0, a repeat of the latest stop also reaches the workers that have conn
 In lockstep, ranks that all pause before a clock take it together. One that had pushed that clock and closed after a stop waited for `start_timeout`, if the paused rank had cleared the stop.
 The plan was to go on once all who have pushed are closing. That is too wide: a rank that validates faster, pushes the run's last step and closes would make the other take that step alone, at twice the weight.
 So the coordinator goes on only if each of them closes with no step since a stop.
+
+The first try changed only the rule for paused ranks, as the bug's first analysis had it, and the script still hung for all of its 30 s. The rank had left its pause and cleared the stop, so it was merely idle, and lockstep parks no idle worker.
+The coordinator now says why it asks, and only then does an idle worker in lockstep agree. An old request, from before it cleared the stop, cannot part it from the others.

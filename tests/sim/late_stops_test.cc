@@ -71,5 +71,37 @@ TEST_F(LateStop, ThatWasClearedAheadHidesNoOtherStop) {
   EXPECT_EQ(worker(0).loops_stopped(), 1);
 }
 
+// In lockstep, w1 has pushed a clock after a pause, and closes. w0 is paused or idle.
+class HeldClose : public WorkerStory, public testing::WithParamInterface<bool> {
+ protected:
+  bool ClosesSoon(bool after_stop) {
+    plan_.bound = kLockstep;
+    Start(2);
+    const Clock clock = worker(0).begun() + 3;
+    GetParam() ? worker(0).PauseFor(8s, clock) : worker(0).IdleFor(8s, clock);
+    worker(1).PauseFor(100ms, clock);
+    RunFor(1s);
+    if (after_stop) {
+      worker(0).StopJob("phase");
+      worker(0).ClearStop();
+      RunFor(200ms);
+      worker(1).ClearStop();
+    }
+    worker(1).Leave();
+    RunFor(1s);
+    EXPECT_EQ(deaths(), 0);
+    return ledger().workers(0).state() == pb::WorkerRecord::LEFT ||
+           ledger().workers(1).state() == pb::WorkerRecord::LEFT;
+  }
+};
+
+TEST_P(HeldClose, EndsAfterAStopThatBothHaveCleared) { EXPECT_TRUE(ClosesSoon(true)); }
+
+TEST_P(HeldClose, WaitsWithNoStopSinceTheOtherMayYetTakeThatClock) {
+  EXPECT_FALSE(ClosesSoon(false));
+}
+
+INSTANTIATE_TEST_SUITE_P(PausedOrIdle, HeldClose, testing::Bool());
+
 }  // namespace
 }  // namespace paceline::sim

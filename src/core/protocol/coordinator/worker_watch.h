@@ -54,6 +54,7 @@ class WorkerWatch {
   class Pushers {
    public:
     Pushers(const std::vector<Worker>& workers, Clock minimum);
+    bool AllCloseAtStop() const { return all_close_at_stop_ && one_awaits_commit_; }
     bool GoOnWithout(const pb::WorkerBeat& paused) const;
 
    private:
@@ -90,6 +91,7 @@ class WorkerWatch {
   Time reviewed_;
   Duration attended_ = clients_.hearing().attended();  // At that time.
   bool servers_at_fault_ = false;
+  bool pushers_close_at_stop_ = false;
   bool needs_recount_ = false;
   std::string waiting_for_;
 };
