@@ -13,6 +13,14 @@ namespace {
 
 constexpr std::array<uint64_t, 1> kLifeKey{0x6c69'6665'6c69'6665};
 constexpr float kMark = 1;  // In the row's first place. No initial weight is as large.
+// In the copy, for a number that expired before it was copied. Any pass may then be the model's.
+constexpr float kLostMark = 2;
+
+bool RowsExpire(Observer& observer, const TrainOptions& options) {
+  return std::ranges::any_of(observer.tables(options.timeout), [&](const TableInfo& info) {
+    return info.table.name == options.RowTable() && info.options.expire_after > 0;
+  });
+}
 
 }  // namespace
 
@@ -28,7 +36,9 @@ Life ReadLife(const TrainOptions& options) {
   const Read read = observer.read({{rows, kLifeKey}}, options.timeout);
   Life life{};
   std::ranges::copy(read[rows], life.begin());
-  return life[0] == kMark ? life : LoadLife(observer, options).value_or(life);
+  if (life[0] != kMark) life = LoadLife(observer, options).value_or(life);
+  if (life[0] != kMark && RowsExpire(observer, options)) life[0] = kLostMark;
+  return life;
 }
 
 Table DeclareRows(Worker& worker, const TrainOptions& options, const Life& life) {
@@ -38,15 +48,9 @@ Table DeclareRows(Worker& worker, const TrainOptions& options, const Life& life)
   return worker.sparse(options.RowTable(), kRowWidth, table);
 }
 
-std::string FingerprintOf(const std::string& digest, const Life& life,
-                          const TrainOptions& options) {
+std::string FingerprintOf(const std::string& digest, const Life& life) {
   if (life[0] == kMark) return fmt::format("{} {} {} {}", digest, life[1], life[2], life[3]);
-  const bool expires =
-      std::ranges::any_of(observe(options.job).tables(options.timeout), [&](const TableInfo& info) {
-        return info.table.name == options.RowTable() && info.options.expire_after > 0;
-      });
-  // Either it has expired with no copy, and any pass may be ours, or release 0.3.0 made the model.
-  return expires ? "" : digest;
+  return life[0] == kLostMark ? "" : digest;  // Release 0.3.0 gave a model no number.
 }
 
 void RefuseDroppedModel(const TrainOptions& options) {

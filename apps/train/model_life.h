@@ -17,7 +17,7 @@ Life ReadLife(const TrainOptions& options);
 // The rows get that number unless they exist.
 Table DeclareRows(Worker& worker, const TrainOptions& options, const Life& life);
 // For the passes of these rows over the data with this digest.
-std::string FingerprintOf(const std::string& digest, const Life& life, const TrainOptions& options);
+std::string FingerprintOf(const std::string& digest, const Life& life);
 // Throws the refusal of a model that lacks what the job has trained it on.
 [[noreturn]] void RefuseDroppedModel(const TrainOptions& options);
 

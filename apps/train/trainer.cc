@@ -36,7 +36,7 @@ Trainer::Trainer(const ClickLog& log, const TrainOptions& options, uint32_t inde
       worker_(connect(options.job, fmt::format("{}-{}", options.worker_prefix, index),
                       options.timeout)) {
   JoinModel();
-  fingerprint_ = FingerprintOf(DigestOf(log), life_, options);
+  fingerprint_ = FingerprintOf(DigestOf(log), life_);
   if (options.audit) audit_.emplace(index, worker_.sparse(options.AuditTable(), 1));
 }
 

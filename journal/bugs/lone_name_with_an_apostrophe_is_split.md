@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [the-trainer-is-told-its-columns.md](../the-trainer-is-told-its-columns.md).
+
 # A lone name with an apostrophe is split
 
 **Open.** Found by an independent test of the fixes for 0.9.0. `train` and `predict` split an unquoted list of one name if it has an apostrophe, as in `[Levi's 501]`.

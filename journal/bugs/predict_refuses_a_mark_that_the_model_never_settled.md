@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [the-trainer-is-told-its-columns.md](../the-trainer-is-told-its-columns.md).
+
 # `predict` refuses a mark that the model never settled
 
 **Open.** Found by an independent test of the fixes. A model was trained on whole numbers between semicolons. A file with decimal points and three decimals is refused, and 0.8.0 scored it.

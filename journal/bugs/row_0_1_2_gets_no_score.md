@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [the-trainer-is-told-its-columns.md](../the-trainer-is-told-its-columns.md).
+
 # The row `0,1,2` gets no score
 
 **Open.** Found by an independent test of the operator's tools. As a first line it is taken for a header, and each later row like it for that header again. Under pandas' header `train` skips such rows too.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [the-trainer-is-told-its-columns.md](../the-trainer-is-told-its-columns.md).
+
 # A row with the other mark is scored by its neighbour
 
 **Open.** Found by an independent test of the fixes. A model has decimal points. The price `1,5` scores as 1.5 alone, and as a list beside a row with `2.5`.

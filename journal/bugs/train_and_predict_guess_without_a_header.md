@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [the-trainer-is-told-its-columns.md](../the-trainer-is-told-its-columns.md).
+
 # `train` and `predict` guessed at a table with no header
 
 **Found by** a test of the manual's stated limits, and the decimal mark by reading the code.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [the-trainer-is-told-its-columns.md](../the-trainer-is-told-its-columns.md).
+
 # `train` is refused once an expiry is taken off
 
 **Open.** Found by an independent test of the fixes to `train` and `predict`. A model of `--synthetic` or of 0.8.0, whose number has expired, is refused as dropped after `expire_after=none`, for data that it has had before. 0.8.0 does so too.

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "apps/train/file_log.h"
 #include "train/data_file_fixture.h"
 
@@ -19,34 +17,35 @@ class ClickFormatsTest : public DataFileTest {
     return weights;
   }
 
-  KnowsFeature KnowledgeOf(std::string_view trained, const ColumnOptions& options = {}) const {
-    std::set<uint64_t> met;
-    for (const Example& example : Parse(trained, options)) {
-      for (const Feature& feature : example.second) met.insert(feature.key);
-    }
-    return [met](std::span<const uint64_t> keys) {
-      return std::ranges::any_of(keys, [&](uint64_t key) { return met.contains(key); });
-    };
-  }
-
   // For a run that follows one on `trained`.
   ColumnOptions After(std::string_view trained, const ColumnOptions& options = {}) const {
-    return {.earlier = FileLog(std::vector{Write(trained)}, options, {.last = 0}).reading().data,
-            .knows = KnowledgeOf(trained, options)};
+    return {.earlier = FileLog(std::vector{Write(trained)}, options, {.last = 0}).reading().data};
   }
 
   // The features of each row of `text`, for a model that was trained on `trained`.
   std::vector<std::vector<Feature>> Scored(std::string_view trained, std::string_view text,
-                                           const ColumnOptions& options = {}) const {
+                                           const ColumnOptions& options = {},
+                                           ColumnOptions scoring = {}) const {
     const Reading reading = FileLog(std::vector{Write(trained)}, options).reading();
-    const ColumnOptions scoring{.scoring = true,
-                                .trained = reading.data.layout,
-                                .known_labels = reading.labels,
-                                .earlier = {.has_indices = reading.data.has_indices},
-                                .knows = KnowledgeOf(trained, options)};
+    scoring.scoring = true;
+    scoring.trained = reading.data.layout;
+    scoring.known_labels = reading.labels;
+    scoring.earlier = {.has_indices = reading.data.has_indices,
+                       .decimal_marks = reading.data.decimal_marks};
     std::vector<std::vector<Feature>> rows;
     for (const Example& example : Parse(text, scoring)) rows.push_back(example.second);
     return rows;
+  }
+
+  std::string ScoringError(std::string_view trained, std::string_view text,
+                           const ColumnOptions& options = {},
+                           const ColumnOptions& scoring = {}) const {
+    try {
+      Scored(trained, text, options, scoring);
+    } catch (const InvalidArgument& error) {
+      return error.what();
+    }
+    return "no error";
   }
 
   // The digest of the last of some days' files. Only the first day has `options`.

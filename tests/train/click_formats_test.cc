@@ -44,8 +44,8 @@ TEST_F(ClickFormatsTest, AnyTwoLabelsWillDoInEitherOrder) {
     EXPECT_THAT(Weights("a,label\n" + rows), ElementsAre(1, -1)) << click;
     EXPECT_THAT(Weights("a,label\n" + reversed), ElementsAre(-1, 1)) << click;
     EXPECT_THAT(Weights("a,label\n" + rows, {.positive = other}), ElementsAre(-1, 1)) << click;
-    EXPECT_THAT(Weights(rows, {.label = "1"}), ElementsAre(1, -1)) << click;
-    EXPECT_THAT(Weights("a,b\n" + rows, {.label = "1"}), ElementsAre(1, -1)) << click;
+    EXPECT_THAT(Weights(rows, Numbered(2, 1)), ElementsAre(1, -1)) << click;
+    EXPECT_THAT(Weights("a,b\n" + rows, {.label = "b"}), ElementsAre(1, -1)) << click;
   }
   EXPECT_EQ(Parse("click:0 1:1\nclick:1 2:1\n"), Parse("0 1:1\n1 2:1\n"));
   EXPECT_THAT(ErrorOf("label,a\nx,1\ny,1\nz,1\n"), HasSubstr("data:4: the label is \"z\""));
@@ -72,6 +72,8 @@ TEST_F(ClickFormatsTest, AHeaderOfNumbersIsNotScored) {
   for (const std::string trained : {"label,0,1\n1,5,6\n0,7,8\n", "0,1,label\n5,6,1\n7,8,0\n"}) {
     EXPECT_EQ(Scored(trained, trained).size(), 2);
     EXPECT_EQ(Scored(trained, "0,1\n5,6\n7,8\n"), Scored(trained, trained));
+    EXPECT_THAT(ScoringError(trained, "0,1\n5,6\n0,1\n"), HasSubstr("or the header again"));
+    EXPECT_THAT(ScoringError(trained, "1,0,1\n0,7,8\n"), HasSubstr("--columns"));
   }
 }
 
@@ -81,37 +83,58 @@ TEST_F(ClickFormatsTest, FilesMayDifferInHowTheyWriteNoClickOnly) {
   EXPECT_THROW(FileLog(std::vector{zero, Write("2 1:1\n1 1:1\n")}, {}), InvalidArgument);
 }
 
-TEST_F(ClickFormatsTest, ATableWithNoHeaderHasItsLabelAtTheOneEndThatCanBe) {
+TEST_F(ClickFormatsTest, ATableWithNoHeaderNeedsItsColumnsNamed) {
   const auto named = Parse("label,1,2\n0,click,0\n1,click,7\n", {.label = "label"});
-  EXPECT_EQ(Parse("0,click,0\n1,click,7\n"), named);
-  EXPECT_EQ(Parse("0|click|0\n1|click|7\n"), named);
-  EXPECT_EQ(Parse("a\t1\nb\t0\n"), Parse("0,label\na,1\nb,0\n"));
-  EXPECT_THAT(ErrorOf("0,a,1\n1,b,1\n"), HasSubstr("--label"));
+  for (const char* text : {"0,click,0\n1,click,7\n", "0|click|0\n1|click|7\n",
+                           "# label,1,2\n0,click,0\n1,click,7\n"}) {
+    EXPECT_EQ(Parse(text, Numbered(3)), named) << text;
+    EXPECT_EQ(Parse(text, {.names = {"Label", "1", "2"}}), named) << text;
+    EXPECT_THAT(ErrorOf(text), HasSubstr("--columns")) << text;
+    EXPECT_THAT(ErrorOf(text, {.label = "0"}), HasSubstr("--columns")) << text;
+  }
+  EXPECT_EQ(Parse("a\t1\nb\t0\n", Numbered(2, 1)), Parse("0,label\na,1\nb,0\n"));
+  EXPECT_THAT(ErrorOf("0,a,1\n", {.names = {"x", "y", "z"}}), HasSubstr("--label"));
+  EXPECT_THAT(ErrorOf("0,a,1\n", Numbered(4)), HasSubstr("expected the 4 columns"));
+}
+
+TEST_F(ClickFormatsTest, WithColumnsNoLineIsAHeader) {
+  const ColumnOptions named{.names = {"click", "a", "b"}};
+  const std::string rows = "1,3,4\n0,1,2\n";
+  EXPECT_EQ(Scored(rows, "0,1,2\n" + rows, named, named).size(), 3);
+  EXPECT_EQ(Scored(rows, rows, Numbered(3), Numbered(3)).size(), 2);
+  EXPECT_THAT(ErrorOf("Click,a,b\n" + rows, named), HasSubstr("has the names of --columns"));
+  EXPECT_THAT(ErrorOf("0,1,2\n" + rows, Numbered(3)), HasSubstr("has the names of --columns"));
+  EXPECT_THAT(ScoringError(rows, rows, named), HasSubstr("--columns"));
+  EXPECT_EQ(Scored(rows, "a,b\n3,4\n1,2\n", named), Scored(rows, rows, named, named));
 }
 
 TEST_F(ClickFormatsTest, ATableWithBarsAndSpacesIsNotVowpalWabbit) {
-  EXPECT_EQ(Parse("0|ad1|New York\n1|ad2|Paris\n"), Parse("0,ad1,New York\n1,ad2,Paris\n"));
-  EXPECT_EQ(Parse("0|ad1|Paris\n1|ad2|New York\n"), Parse("0,ad1,Paris\n1,ad2,New York\n"));
+  for (std::string text : {"0|ad1|New York\n1|ad2|Paris\n", "0|ad1|Paris\n1|ad2|New York\n"}) {
+    EXPECT_THAT(ErrorOf(text), HasSubstr("--columns"));
+    const auto rows = Parse(text, Numbered(3));
+    std::ranges::replace(text, '|', ',');
+    EXPECT_EQ(rows, Parse(text, Numbered(3)));
+  }
   EXPECT_EQ(Parse("1|user joe|ad\n0|user ann|ad x\n"), Parse("1 |user joe\n0 |user ann |ad x\n"));
   const std::string either = "0|New York\n1|San Jose\n";
   EXPECT_THAT(ErrorOf(either), HasSubstr("a table with bars, or Vowpal Wabbit"));
-  EXPECT_EQ(Parse(either, {.label = "0"}), Parse("0,New York\n1,San Jose\n"));
+  EXPECT_EQ(Parse(either, Numbered(2)), Parse("0,New York\n1,San Jose\n", Numbered(2)));
 }
 
 TEST_F(ClickFormatsTest, ADecimalCommaDoesNotSeparateALabel) {
-  for (const std::string whole : {"0", "1"}) {
-    EXPECT_EQ(Parse("0,63;a;1\n" + whole + ",25;b;0\n"), Parse("0.63;a;1\n" + whole + ".25;b;0\n"));
-  }
-  EXPECT_EQ(Parse("0,63;a;0\n"), Parse("0.63;a;0\n"));
-  EXPECT_THAT(ErrorOf("0,63;a;sale\n0,25;b;none\n"), HasSubstr("--label"));
-  EXPECT_EQ(Parse("0;6,5\n1;3,5\n0;2,5\n", {.label = "0"}), Parse("0;6.5\n1;3.5\n0;2.5\n"));
-  EXPECT_THAT(ErrorOf("0,a;1\n1,b;0\n"), HasSubstr(R"(separated by "," or by ";")"));
+  const ColumnOptions last = Numbered(3, 2);
+  EXPECT_EQ(Parse("0,63;a;1\n1,25;b;0\n", last), Parse("0.63;a;1\n1.25;b;0\n", last));
+  const std::string either = "0;6,5\n1;3,5\n0;2,5\n";
+  EXPECT_THAT(ErrorOf(either, Numbered(2)), HasSubstr(R"(by "," or by ";": give --separator)"));
+  EXPECT_EQ(Parse(either, Numbered(2, 0, {.separator = ';'})),
+            Parse("0;6.5\n1;3.5\n0;2.5\n", Numbered(2)));
 }
 
 TEST_F(ClickFormatsTest, ATimeInTheSecondColumnIsNotLibsvm) {
   for (const char* time : {"12:30", "12:30:00", "2027-01-07T01:00:00"}) {
     const std::string rows = fmt::format("1,{0},a\n0,{0},b\n", time);
-    EXPECT_EQ(Parse(rows), Parse("label,1,2\n" + rows)) << time;
+    EXPECT_THAT(ErrorOf(rows), HasSubstr("--columns")) << time;
+    EXPECT_EQ(Parse(rows, Numbered(3)), Parse("label,1,2\n" + rows)) << time;
   }
   EXPECT_THAT(ErrorOf("1 price:3\n"), HasSubstr("expected index:value"));
 }
@@ -125,21 +148,23 @@ TEST_F(ClickFormatsTest, TwoStrayQuotesDoNotSwallowRows) {
 }
 
 TEST_F(ClickFormatsTest, RowsAreScoredWithTheMarksThatTheyWereTrainedWith) {
-  const std::string trained = "0;16,89;3,79\n1;2,5;1,234\n";
+  const std::string trained = "click;a;b\n0;16,89;3,79\n1;2,5;1,234\n";
   const auto expected = ElementsAre(Parse(trained).at(1).second);
-  for (const char* text : {"1;2,5;1,234\n", "2,5;1,234\n", "2.5,1.234\n"})
+  for (const char* text : {"click;a;b\n1;2,5;1,234\n", "a;b\n2,5;1,234\n", "a,b\n2.5,1.234\n"})
     EXPECT_THAT(Scored(trained, text), expected) << text;
-  EXPECT_THROW(Scored("0,16.89,3.79\n1,2.5,1.2\n", trained), InvalidArgument);
   const std::string tabs = "click\tn\n0\t2,5\n1\t1,234\n";
   EXPECT_THAT(Scored(tabs, "click\tn\n1\t1,234\n"), ElementsAre(Parse(tabs).at(1).second));
 }
 
-TEST_F(ClickFormatsTest, AnAbsentWeightIsToldFromAnAbsentLabel) {
-  const ColumnOptions options{.label = "0", .weight = {"3"}};
-  const std::string trained = "0,a,x,1.5\n1,b,y,2\n0,c,z,1\n";
-  for (const char* text : {"0,a,x\n1,b,y\n0,c,z\n", "a,x,1.5\nb,y,2\nc,z,1\n", "a,x\nb,y\nc,z\n"})
-    EXPECT_EQ(Scored(trained, text, options), Scored(trained, trained, options)) << text;
-  EXPECT_THROW(Scored(trained, "1,a,2\n", options), InvalidArgument);
+TEST_F(ClickFormatsTest, ColumnsSayWhetherTheWeightOrTheLabelIsAbsent) {
+  const ColumnOptions options = Numbered(4, 0, {.weight = {"3"}});
+  const std::string trained = "0,a,x,1.5\n1,b,y,2\n";
+  const auto expected = Scored(trained, trained, options, Numbered(4));
+  EXPECT_EQ(Scored(trained, "0,a,x\n1,b,y\n", options, Numbered(3)), expected);
+  EXPECT_EQ(Scored(trained, "a,x,1.5\nb,y,2\n", options, {.names = {"1", "2", "3"}}), expected);
+  EXPECT_EQ(Scored(trained, "a,x\nb,y\n", options, {.names = {"1", "2"}}), expected);
+  EXPECT_THAT(ScoringError(trained, "1,a,2\n", options), HasSubstr("--columns"));
+  EXPECT_THAT(ScoringError(trained, "1,a\n", options, Numbered(2)), HasSubstr("needs the column"));
 }
 
 TEST_F(ClickFormatsTest, AFirstRowThatLooksLikeATitleIsScored) {
@@ -148,8 +173,31 @@ TEST_F(ClickFormatsTest, AFirstRowThatLooksLikeATitleIsScored) {
     const auto rows = Scored(trained, "| b x\n" + first + "| c y\n");
     EXPECT_EQ(Scored(trained, first + "| c y\n"), std::vector(rows.begin() + 1, rows.end()));
   }
-  EXPECT_EQ(Scored("1,a,7\n0,b,8\n", ",\na,7\n").size(), 2);
   EXPECT_EQ(Scored("click,a,n\n1,a,7\n0,b,8\n", ",\na,n\na,7\n").size(), 1);
+}
+
+TEST_F(ClickFormatsTest, ARowOfEmptyCellsIsNeitherScoredNorSkipped) {
+  const std::string trained = "click,a,n\n1,x,7\n0,y,8\n";
+  for (const std::string& text : {trained + ",,\n", std::string("a;n\n;\nx;7\n")})
+    EXPECT_THAT(ScoringError(trained, text), HasSubstr("all cells are empty")) << text;
+  EXPECT_THAT(ScoringError(trained, ",\nx,7\n", {}, {.names = {"a", "n"}}),
+              HasSubstr("data:1: all cells are empty"));
+  EXPECT_EQ(Scored(trained, "a,n\n\\N,\n"), Scored(trained, "click,a,n\n0,,\n"));
+}
+
+TEST_F(ClickFormatsTest, ARowOfUnitsIsNotScored) {
+  const std::string trained = "click,site,price,age\n1,x,2.5,30\n0,y,3,41\n";
+  for (const char* text :
+       {"site,price,age\n,EUR,years\nx,2.5,30\n", "site;price;age\nname;€;\nx;2,5;30\n",
+        "click,site,price,age\n0/1,text,[m2],%\n1,x,2.5,30\n"}) {
+    EXPECT_THAT(ScoringError(trained, text), HasSubstr("data:2: column")) << text;
+    EXPECT_THAT(ScoringError(trained, text), HasSubstr("row of units")) << text;
+  }
+  for (const std::string first : {"x,free,30", "x,NA,", "x,?,<5"})
+    EXPECT_EQ(Scored(trained, "site,price,age\n" + first + "\ny,3,41\n").size(), 2) << first;
+  EXPECT_EQ(Scored(trained, "click,site,price,age\n0,x,free,\n0,y,3,41\n").size(), 2);
+  EXPECT_EQ(Scored(trained, "site,price,age\nx,free,\ny,3,41\n", {}, {.keep = {"price"}}).size(),
+            2);
 }
 
 TEST_F(ClickFormatsTest, ALineThatIsNoRowIsNotScored) {
@@ -163,7 +211,7 @@ TEST_F(ClickFormatsTest, ALineThatIsNoRowIsNotScored) {
     EXPECT_THROW(Scored(named, text), InvalidArgument) << text;
   }
   for (const std::string header : {"click,a,b\n", "sold,a,b\n"})
-    EXPECT_THROW(Scored(bare, header + bare), InvalidArgument) << header;
+    EXPECT_THROW(Scored(bare, header + bare, Numbered(3), Numbered(3)), InvalidArgument) << header;
   EXPECT_THROW(Scored("1 3:1\n0 4:1\n", named), InvalidArgument);
 }
 
@@ -175,88 +223,81 @@ TEST_F(ClickFormatsTest, ALaterDayMustRepeatTheColumnOptions) {
   EXPECT_EQ(LastDay({table}, {.keep = {"w"}, .earlier = earlier}), LastDay({table}));
   EXPECT_EQ(LastDay({table}, {.ignore = {"w"}, .earlier = earlier}),
             LastDay({table}, {.ignore = {"w"}}));
-  EXPECT_NO_THROW(
-      LastDay({table}, {.earlier = {.layout = {.columns = {{"0"}}}, .has_all_columns = false}}));
+  EXPECT_NO_THROW(LastDay(
+      {table},
+      {.keep = {"a", "w"}, .earlier = {.layout = {.columns = {{"0"}}}, .has_all_columns = false}}));
 }
 
 TEST_F(ClickFormatsTest, AFileThatWouldTrainOtherWeightsIsRefused) {
   const std::string table = "click,a,b\n1,x,y\n0,z,w\n";
   const std::string bare = "1,x,y\n0,z,w\n";
   const std::string indices = "1 3:1\n0 4:1\n";
-  for (const auto& [first, second] :
-       std::vector<std::pair<std::string, std::string>>{{bare, table},
-                                                        {table, bare},
-                                                        {table, "1,x\n0,z\n"},
-                                                        {bare, "x,y,1\nz,w,0\n"},
-                                                        {table, indices},
-                                                        {indices, table}}) {
-    EXPECT_THROW(LastDay({first, second}), InvalidArgument) << second;
-  }
+  const auto refuses = [&](const std::string& text, const ColumnOptions& options) {
+    EXPECT_THAT(ErrorOf(text, options), HasSubstr("or name another --model")) << text;
+  };
+  refuses(table, After(bare, Numbered(3)));
+  refuses(bare, Numbered(3, 0, After(table)));
+  refuses("x,y,1\nz,w,0\n", Numbered(3, 2, After(bare, Numbered(3))));
+  refuses(indices, After(table));
+  refuses(table, After(indices));
   const std::string two = "sale,click,a\n1,0,x\n0,1,y\n";
   EXPECT_THROW(LastDay({two, two}, {.label = "sale", .ignore = {"click"}}), InvalidArgument);
-  EXPECT_NO_THROW(LastDay({table, "c,click,a\nq,1,x\nr,0,z\n"}));
-  EXPECT_NO_THROW(LastDay({bare, "1,x,y,q\n0,z,w,r\n"}));
+  EXPECT_NO_THROW(LastDay({table, "c,click,b,a\nq,1,y,x\nr,0,w,z\n"}));
+}
+
+TEST_F(ClickFormatsTest, ARenamedColumnIsRefusedUnlessItIsKept) {
+  const std::string rows = "1,x,y\n0,z,w\n";
+  const std::string city = "click,ad,city\n" + rows;
+  const std::string town = "click,ad,town\n" + rows;
+  ColumnOptions next = After(city);
+  EXPECT_THAT(ErrorOf(town, next), HasSubstr(R"("city" is missing, and column "town" is new)"));
+  EXPECT_THROW(LastDay({city, "click,ad\n1,x\n0,z\n", town}), InvalidArgument);
+  EXPECT_THAT(ErrorOf(town, After(city, {.ignore = {"city"}})), HasSubstr("is missing"));
+  next.keep = {"town"};
+  EXPECT_EQ(LastDay({town, city, town}, next), LastDay({town}));
 }
 
 TEST_F(ClickFormatsTest, TheLabelOfATableWithNoHeaderMovesOnlyIfItIsNamed) {
-  const std::string narrow = "x,y,1\nz,w,0\n";
   const std::string wide = "x,y,1,0\nz,w,0,1\n";
-  EXPECT_NO_THROW(LastDay({narrow, narrow}));
-  EXPECT_THROW(LastDay({narrow, wide}), InvalidArgument);
-  EXPECT_THROW(LastDay({wide, narrow}), InvalidArgument);
-  EXPECT_THROW(LastDay({wide, wide}, {.label = "2"}), InvalidArgument);
-  const EarlierData earlier = FileLog(std::vector{Write(narrow)}, {}).reading().data;
-  for (const char* label : {"2", "3"})
-    EXPECT_NO_THROW(LastDay({wide}, {.label = label, .earlier = earlier}));
+  ColumnOptions next = After("x,y,1\nz,w,0\n", {.label = "sale", .names = {"a", "b", "sale"}});
+  next.names = {"a", "b", "sale", "click"};
+  EXPECT_THAT(ErrorOf(wide, next), HasSubstr("the model's label is column \"sale\""));
+  for (const char* label : {"sale", "click"}) {
+    next.label = label;
+    EXPECT_EQ(Parse(wide, next).size(), 2);
+  }
 }
 
-TEST_F(ClickFormatsTest, AFirstLineOfWordsThatTheModelHasNeverMetIsRefused) {
+TEST_F(ClickFormatsTest, AHeaderThatTheModelDoesNotKnowIsRefused) {
   const std::string words = "1,paris,web\n0,rome,app\n";
-  const std::string numbers = "1,5,7\n0,6,8\n";
-  EXPECT_THROW(Scored(words, "city,kind\nparis,app\nlyon,web\nc9,k9\n"), InvalidArgument);
-  EXPECT_THROW(Scored(words, "city,kind\nparis,app\ncity,kind\nrome,web\n"), InvalidArgument);
-  EXPECT_THROW(Scored(words, ",\ncity,kind\nparis,app\n"), InvalidArgument);
-  EXPECT_THROW(Scored(numbers, "f1,f2\n5,8\n"), InvalidArgument);
-  for (const char* text :
-       {"lyon,web\nparis,app\n", "lyon,tv\noslo,radio\n", "c9,k9\nparis,app\n",
-        "0,lyon,tv\n0,paris,app\n", "no,lyon,tv\nno,paris,app\n", "lyon,\nparis,app\n"}) {
-    EXPECT_EQ(Scored(words, text).size(), 2) << text;
+  for (const std::string header : {"city,kind", "f1,f2", "_c0,_c1", "0,1", "1,2", "# 1,2"}) {
+    EXPECT_THAT(ScoringError(words, header + "\nparis,app\n", Numbered(3)), HasSubstr("--columns"))
+        << header;
   }
-  EXPECT_EQ(Scored(words, "lyon,tv\n").size(), 1);
+  EXPECT_EQ(Scored(words, "lyon,tv\nparis,app\n", Numbered(3), {.names = {"1", "2"}}).size(), 2);
 }
 
-TEST_F(ClickFormatsTest, AFirstLineThatCountsTheColumnsIsRefused) {
-  const std::string ids = "1,u1,s1,v1,v2\n0,u2,s2,v3,v4\n";
-  for (const std::string header : {"f1,f2,f3,f4", "_c0,_c1,_c2,_c3", "I1,I2,C01,C02"}) {
-    EXPECT_THROW(Scored(ids, header + "\nu1,s2,v1,v4\n"), InvalidArgument) << header;
-  }
-  for (const std::string row : {"u7,s8,v7,v8", "v7,v8,v9,v10", "x1,x2,v1,v2"}) {
-    EXPECT_EQ(Scored(ids, row + "\nu1,s2,v1,v4\n").size(), 2) << row;
-  }
-}
-
-TEST_F(ClickFormatsTest, WithNoHeaderColumnsComeAndGoAtTheEnd) {
-  const std::string first = "1,mon,ann,31,web\n0,mon,bob,45,app\n";
-  const ColumnOptions next = After(first);
-  for (const char* text :
-       {"1,tue,ann,31,web,app\n0,tue,bob,45,app,web\n", "1,tue,cy,9,tv,x\n0,tue,di,8,pc,y\n",
-        "1,tue,ann,31,,app\n0,tue,bob,45,,web\n", "1,tue,ann,31\n0,tue,bob,45\n"}) {
-    EXPECT_EQ(Parse(text, next).size(), 2) << text;
-  }
-  EXPECT_EQ(Parse("1,tue,ann,31,tv,web\n0,tue,bob,45,pc,app\n", next).size(), 2);
+TEST_F(ClickFormatsTest, WithNoHeaderColumnsComeAndGoByTheirNames) {
+  ColumnOptions next = After("1,mon,ann\n0,mon,bob\n", {.names = {"click", "day", "user"}});
+  EXPECT_THAT(ErrorOf("1,web,tue,ann\n", next), HasSubstr("--columns"));
+  next.names = {"click", "kind", "day", "user"};
+  EXPECT_EQ(Parse("1,web,tue,ann\n", next), Parse("click,kind,day,user\n1,web,tue,ann\n"));
+  next.names = {"click", "user"};
+  EXPECT_EQ(Parse("1,ann\n", next), Parse("click,user\n1,ann\n"));
 }
 
 TEST_F(ClickFormatsTest, VersionsThatCameLaterDoNotChangeTheDecimalMark) {
-  ColumnOptions third = After("click;os;price\n1;14.2;2,50\n0;15.1;1.250\n",
-                              After("click;os;price\n1;14;2,50\n0;15;1.250\n"));
+  ColumnOptions next = After("click;os;price\n1;14;2,50\n0;15;1.250\n");
   const std::string whole = "click;os;price\n1;14.2;1.250\n0;15.1;3\n";
-  EXPECT_THAT(ErrorOf(whole, third), HasSubstr("depends on the decimal mark"));
-  EXPECT_EQ(Parse("click;os;price\n1;14.2;250\n0;15.100;3\n", third).size(), 2);
-  EXPECT_EQ(Parse("click;os;price\n1;14.2;1.250\n0;15.1;3.5\n", third).size(), 2);
-  third.keep = {"os"};
-  EXPECT_EQ(Parse(whole, third), Parse("click;os;price\n1;14.2;1.25\n0;15.1;3\n", third));
-  third.category = std::exchange(third.keep, {});
-  EXPECT_EQ(Parse(whole, third), Parse("click;os;price\n1;14.2;1250\n0;15.1;3\n", third));
+  EXPECT_THAT(ErrorOf(whole, next), HasSubstr("depends on the decimal mark"));
+  EXPECT_EQ(Parse("click;os;price\n1;14.2;250\n0;15.1;3\n", next).size(), 2);
+  next.decimal = '.';
+  EXPECT_EQ(Parse(whole, next), Parse("click;os;price\n1;14.2;1.25\n0;15.1;3\n", next));
+  next.decimal = ',';
+  EXPECT_EQ(Parse(whole, next), Parse("click;os;price\n1;14.2;1250\n0;15.1;3\n", next));
+  next.decimal = 0;
+  next.category = {"os"};
+  EXPECT_EQ(Parse(whole, next), Parse("click;os;price\n1;14.2;1250\n0;15.1;3\n", next));
 }
 
 TEST_F(ClickFormatsTest, AColumnsCommasKeepTheirMeaningFromDayToDay) {
@@ -326,14 +367,10 @@ TEST_F(ClickFormatsTest, NoLaterOptionSplitsANameThatTheModelKnows) {
   EXPECT_NO_THROW(read("red blue", {.multi = {"tags"}, .earlier = lists}));
 
   // A model of 0.7.0 has the weights, but no note of the name.
-  const uint64_t trained = Parse("click\ttags\n1\tNew York\n0\tred\n").at(0).second.at(0).key;
-  const ColumnOptions upgraded{
-      .multi = {"tags"}, .earlier = read("Rome", {}), .knows = [&](std::span<const uint64_t> keys) {
-        return std::ranges::count(keys, trained) > 0;
-      }};
-  refuses("New York", upgraded, "would split");
-  refuses("Rome|New York", upgraded, "would split");
-  EXPECT_NO_THROW(read("red blue", upgraded));
+  EarlierData old = read("Rome", {});
+  old.layout.columns.back().has_unnoted_names = true;
+  refuses("Rome", {.multi = {"tags"}, .earlier = old}, "rename the column");
+  EXPECT_NO_THROW(read("Rome|New York", {.earlier = old}));
 }
 
 TEST_F(ClickFormatsTest, TheFirstFileThatNeedsADecimalMarkSettlesDoubt) {
@@ -341,8 +378,13 @@ TEST_F(ClickFormatsTest, TheFirstFileThatNeedsADecimalMarkSettlesDoubt) {
     return fmt::format("click\tprice\n1\t{}\n0\t1\n", price);
   };
   EXPECT_EQ(LastDay({day(""), day("2,5"), day(""), day("1,250")}), LastDay({day("1.25")}));
-  EXPECT_EQ(LastDay({day("1,250"), day("2,5"), day("1,250")}), LastDay({day("1,250")}));
-  EXPECT_EQ(LastDay({day("2.5"), day("2,5")}), LastDay({day("2.5")}));
+  for (const char* first : {"1,250", "2.5"}) {
+    ColumnOptions next = After(day(first));
+    EXPECT_THAT(ErrorOf(day("2,5"), next), HasSubstr("the model's earlier data a point"));
+    next.decimal = ',';
+    EXPECT_EQ(LastDay({day("2,5")}, next), LastDay({day("2.5")}));
+    EXPECT_EQ(LastDay({day("2,5"), day("1,250")}, next), LastDay({day("1,250")}));
+  }
 }
 
 TEST_F(ClickFormatsTest, IndexValueDataMustHaveNamesOfAKindThatTheModelHas) {
@@ -393,9 +435,8 @@ TEST_F(ClickFormatsTest, RowsAreScoredWithOrWithoutLabelsAndHeaders) {
   const auto expected = ElementsAre(rows.at(1).second);
   for (const char* text : {"ads\tclick\tn\n4,5\t?\t\n", "ads;other;n\n4,5;x;\n"})
     EXPECT_THAT(Scored(trained, text), expected) << text;
-  EXPECT_EQ(Scored(trained, "ads,n\n4,7\n,\n\n").size(), 2);
+  EXPECT_EQ(Scored(trained, "ads,n\n4,7\n\\N,\n\n").size(), 2);
   EXPECT_THROW(Scored(trained, "a,b\n4,7\n"), InvalidArgument);
-  EXPECT_EQ(Scored("1,a,7\n0,b,8\n", "a,7\n"), Scored("1,a,7\n0,b,8\n", "0,a,7\n"));
   EXPECT_THROW(Scored(trained, "ads,m\n4,7\n"), InvalidArgument);
   const std::string criteo = CriteoLine(1) + CriteoLine(0);
   EXPECT_EQ(Scored(criteo, CriteoLine(1, "").substr(2)), Scored(criteo, CriteoLine(1, "")));

@@ -19,6 +19,13 @@ inline std::string CriteoLine(int label, std::string_view first_number = "5") {
                      std::string(25, '\t'));
 }
 
+// For a table with no header, as releases before 0.10.0 named its columns.
+inline ColumnOptions Numbered(size_t width, size_t label = 0, ColumnOptions options = {}) {
+  for (size_t i = 0; i < width; ++i) options.names.push_back(std::to_string(i));
+  options.label = std::to_string(label);
+  return options;
+}
+
 class DataFileTest : public testing::Test {
  protected:
   std::string Write(std::string_view text, const std::string& name = "data") const {

@@ -153,17 +153,20 @@ TEST_F(DataFileTest, ASecondOutcomeIsNotTrainedOnUnasked) {
 
 TEST_F(DataFileTest, ALabelGivenByNumberLosesNoRow) {
   const auto named = Parse("label,1,2\n0,news,7\n1,shop,0\n");
-  EXPECT_EQ(Parse("0,news,7\n1,shop,0\n", {.label = "0"}), named);
-  EXPECT_EQ(Parse("Day 1\n\n0;news;7\n1;shop;0\n", {.label = "0"}), named);
-  EXPECT_EQ(Parse("0,1,2\n0,news,7\n1,shop,0\n", {.label = "0"}), named);
-  EXPECT_EQ(Parse(",0,1,2\n0,0,news,7\n1,1,shop,0\n", {.label = "0"}), named);
-  EXPECT_EQ(Parse("y,1,2\n0,news,7\n1,shop,0\n", {.label = "0"}), named);
-  EXPECT_EQ(Parse("news,1,7\nshop,0,0\n", {.label = "1"}),
+  EXPECT_EQ(Parse("0,news,7\n1,shop,0\n", Numbered(3)), named);
+  EXPECT_EQ(Parse("# Day 1\n\n0;news;7\n1;shop;0\n", Numbered(3)), named);
+  EXPECT_EQ(Parse("0,news,7\n1,shop,0\n", {.label = "0", .names = {"y", "1", "2"}}), named);
+  for (const std::string header : {"0,1,2", "y,1,2"}) {
+    EXPECT_THAT(ErrorOf(header + "\n0,news,7\n1,shop,0\n", {.label = "0"}),
+                HasSubstr("--label takes the label's name"));
+  }
+  EXPECT_THAT(ErrorOf(",0,1,2\n0,0,news,7\n", {.label = "0", .names = {"i", "0", "1", "2"}}),
+              HasSubstr("has the names of --columns"));
+  EXPECT_EQ(Parse("news,1,7\nshop,0,0\n", Numbered(3, 1)),
             Parse("0,click,2\nnews,1,7\nshop,0,0\n"));
-  EXPECT_EQ(Parse("site,2024\nnews,1\n", {.label = "2024"}), Parse("site,click\nnews,1\n"));
   EXPECT_EQ(Parse(CriteoLine(0) + CriteoLine(1), {.label = "0"}),
             Parse(CriteoLine(0) + CriteoLine(1)));
-  EXPECT_EQ(Parse("0,1\n1,0\n0,1\n", {.label = "0"}).size(), 3);
+  EXPECT_EQ(Parse("1,0\n0,1\n0,1\n", Numbered(2)).size(), 3);
   EXPECT_THAT(ErrorOf("yes,news\nno,shop\n", {.label = "yes"}), HasSubstr("not a value"));
 }
 

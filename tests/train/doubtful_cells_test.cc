@@ -46,6 +46,7 @@ TEST_F(DoubtfulCellsTest, ANameInBracketsKeepsItsSpaces) {
   for (const auto& [cell, plain] : std::vector<std::pair<std::string, std::string>>{
            {"['New York']", "New York"},
            {"[New York]", "New York"},
+           {"[Levi's 501]", "Levi's 501"},
            {"[\"St John's Wood\"]", "St John's Wood"},
            {"['New York' 'San Jose']", "New York|San Jose"},
            {"\"['New York'\n 'Rome']\"", "New York|Rome"},
@@ -62,6 +63,12 @@ TEST_F(DoubtfulCellsTest, ANameInBracketsKeepsItsSpaces) {
   EXPECT_EQ(Parse(Tags("[red blue]"), multi), Parse(Tags("red|blue"), multi));
 }
 
+TEST_F(DoubtfulCellsTest, AColumnOfAnEarlierReleaseStillSplitsAtAnApostrophe) {
+  ColumnOptions old = After(Tags("a"));
+  old.earlier.layout.columns.back().quotes_anywhere = true;
+  EXPECT_EQ(Parse(Tags("[Levi's 501]"), old), Parse(Tags("Levi's|501")));
+}
+
 TEST_F(DoubtfulCellsTest, ACategoryIsTheSameWhicheverToolWroteIt) {
   const ColumnOptions category{.category = {"tags"}};
   EXPECT_EQ(Parse(Tags("True", "FALSE")), Parse(Tags("true", "false")));
@@ -75,7 +82,7 @@ TEST_F(DoubtfulCellsTest, ACategoryIsTheSameWhicheverToolWroteIt) {
   }
 }
 
-TEST_F(DoubtfulCellsTest, FortyColumnsAreCriteosOnlyIfTheirCellsFit) {
+TEST_F(DoubtfulCellsTest, FortyColumnsAreCriteosOnlyWithItsHashesOrIfSaid) {
   const auto table = [](const char* number, const char* category) {
     const std::string cells = Repeated(number, 13) + Repeated(category, 26);
     return fmt::format("1{0}\n0{0}\n", cells);
@@ -85,36 +92,25 @@ TEST_F(DoubtfulCellsTest, FortyColumnsAreCriteosOnlyIfTheirCellsFit) {
   };
   const std::string criteo = table(",3", ",68fd1e64");
   const std::string amounts = table(",3", ",2.5");
-  EXPECT_TRUE(is_criteos(table(",3", ",red")));
-  for (const std::string& other : {amounts, table(",a", ",red"), table(",3", ",a|b")})
-    EXPECT_FALSE(is_criteos(other)) << other;
-  EXPECT_TRUE(is_criteos(amounts, {.ignore = {"C3"}}));
+  EXPECT_TRUE(is_criteos(criteo));
+  for (const char* category : {",red", ",2.5", ",a|b", ",yes", ",-1"}) {
+    EXPECT_THAT(ErrorOf(table(",3", category)), HasSubstr("--columns criteo")) << category;
+    EXPECT_TRUE(is_criteos(table(",3", category), {.names = {"criteo"}})) << category;
+  }
   EXPECT_TRUE(is_criteos(amounts, After(criteo)));
-  EXPECT_FALSE(is_criteos(criteo, After(amounts)));
+  EXPECT_EQ(Scored(criteo, amounts, {}, {.names = {"criteo"}}), Scored(criteo, amounts));
+  EXPECT_THAT(ErrorOf(criteo, After(amounts, Numbered(40))), HasSubstr("--columns"));
   EXPECT_THAT(ErrorOf(table(",a", ",68fd1e64")), HasSubstr("must hold a number"));
-  for (const char* category : {",yes", ",-1"}) EXPECT_TRUE(is_criteos(table(",3", category)));
-  EXPECT_THAT(ErrorOf(table(",a", ",yes")), HasSubstr("--label"));
 }
 
-TEST_F(DoubtfulCellsTest, ACommentShowsThatColumnsHaveChangedPlaces) {
-  const std::string rows = "1,x,y\n0,z,w\n";
-  const std::string trained = "# label,a,b\n" + rows;
-  const std::string swapped = "# label,b,a\n" + rows;
-  for (const std::string& text : {swapped, trained + swapped, std::string("# b,a\ny,x\n")})
-    EXPECT_THROW(Scored(trained, text), InvalidArgument) << text;
-  EXPECT_THROW(LastDay({trained, rows, swapped}), InvalidArgument);
-  for (const char* text : {"# a,b\nx,y\nz,w\n", "x,y\nz,w\n", "# made today, by me\nx,y\nz,w\n"})
-    EXPECT_EQ(Scored(trained, text), Scored(trained, trained)) << text;
-  EXPECT_NO_THROW(LastDay({"# 1,x,y\n" + rows, "# 1,y,x\n" + rows}));
-  EXPECT_NO_THROW(LastDay({trained, "# label,a,b,c\n1,x,y,p\n0,z,w,q\n", trained}));
-}
-
-TEST_F(DoubtfulCellsTest, OnlyACommentThatNamesTheLabelIsAHeader) {
-  const std::string comments = "# click,a,b\n# click,b,a\n";
-  EXPECT_THAT(ErrorOf(comments + "1,x,y\n0,z,w\n"), HasSubstr("earlier order"));
-  EXPECT_NO_THROW(LastDay({comments + Repeated("view,x,y\nclick,z,w\n", 2)},
-                          {.label = "0", .positive = "click"}));
-  EXPECT_NO_THROW(LastDay({"# sorted by day, b, a\n# label,a,b\n1,x,y\n0,z,w\n"}));
+TEST_F(DoubtfulCellsTest, ACommentIsNoHeader) {
+  const std::string trained = "# label,a,b\n1,x,y\n0,z,w\n";
+  const std::string swapped = "# label,b,a\n1,y,x\n0,w,z\n";
+  const ColumnOptions named{.names = {"label", "a", "b"}};
+  EXPECT_THAT(ErrorOf(trained), HasSubstr("only one in a comment"));
+  EXPECT_THAT(ScoringError(trained, swapped, named), HasSubstr("only one in a comment"));
+  EXPECT_EQ(Scored(trained, swapped, named, {.names = {"label", "b", "a"}}),
+            Scored(trained, swapped.substr(2), named));
 }
 
 TEST_F(DoubtfulCellsTest, OnlyTrainingSettlesWhatSpacesAre) {
@@ -130,28 +126,34 @@ TEST_F(DoubtfulCellsTest, ARowIsNotScoredByAnothersDecimalMark) {
   const std::string header = "click\tprice\ttags\n";
   const std::string dear = "1\t1,250\t3\n";
   const std::string trained = header + dear + "0\t2.5\t5\n";
-  const auto scored = [&](const std::string& rows) { return Scored(trained, header + rows); };
-  const auto refuses = [&](const std::string& rows, const char* words) {
-    EXPECT_THAT([&] { scored(rows); }, testing::ThrowsMessage<InvalidArgument>(HasSubstr(words)));
+  const auto scored = [&](const std::string& rows, char decimal = 0) {
+    return Scored(trained, header + rows, {}, {.decimal = decimal});
   };
-  refuses(dear + "0\t1\t3,5\n", R"(expects a point, but column "tags" holds "3,5")");
-  refuses(dear + "0\t1,5\t3\n", R"(expects a point, but column "price" holds "1,5")");
-  EXPECT_EQ(scored("0\t2,5\t3\n0\t1,250\t3,5\n"), scored("0\t2.5\t3\n0\t1.25\t3.5\n"));
-  EXPECT_EQ(scored(dear + "0\t2.5\t3,5\n"), scored("1\t1250\t3\n0\t2.5\t3|5\n"));
+  for (const std::string& rows :
+       {dear + "0\t1\t3,5\n", dear + "0\t1,5\t3\n", dear + "0\t2.5\t3,5\n",
+        Repeated("0\t1\t3\n", 200) + "0\t1,5\t3\n"}) {
+    EXPECT_THAT(ScoringError(trained, header + rows), HasSubstr("--decimal")) << rows;
+  }
+  EXPECT_EQ(scored("0\t2,5\t3\n0\t1,250\t3,5\n", ','), scored("0\t2.5\t3\n0\t1.25\t3.5\n"));
+  EXPECT_EQ(scored(dear + "0\t2.5\t3,5\n", '.'), scored("1\t1250\t3\n0\t2.5\t3|5\n"));
 }
 
-TEST_F(DoubtfulCellsTest, AFileWithTheModelsMarkIsScoredAsItWasTrained) {
-  for (const std::string& text :
-       {std::string("click\tprice\ttags\n1\t2.5\t3.0\n0\t2\t3,5\n"),
-        "click;price;version\n" + Repeated("1;2,5;\n0;2,5;\n", 100) + "0;1.250;3.14\n"}) {
-    EXPECT_EQ(Scored(text, text).back(), Parse(text).back().second) << text;
+TEST_F(DoubtfulCellsTest, AFileWithBothMarksIsReadByTheOneThatIsGiven) {
+  for (const auto& [text, mark] : std::vector<std::pair<std::string, char>>{
+           {"click\tprice\ttags\n1\t2.5\t3.0\n0\t2\t3,5\n", '.'},
+           {"click;price;version\n" + Repeated("1;2,5;\n0;2,5;\n", 100) + "0;1.250;3.14\n", ','}}) {
+    const ColumnOptions given{.decimal = mark};
+    EXPECT_THAT(ErrorOf(text), HasSubstr("--decimal")) << text;
+    EXPECT_THAT(ScoringError(text, text, given), HasSubstr("--decimal")) << text;
+    EXPECT_EQ(Scored(text, text, given, given).back(), Parse(text, given).back().second) << text;
   }
 }
 
-TEST_F(DoubtfulCellsTest, TheModelsMarkMayComeWithAnotherSeparator) {
+TEST_F(DoubtfulCellsTest, AnotherSeparatorMayComeWithEitherMark) {
   const std::string points = Tags("2.5", "1.250");
   EXPECT_EQ(Scored(points, "click;tags\n1;2.5\n0;1.250\n"), Scored(points, points));
-  EXPECT_THROW(Scored(points, "click|tags\n1|2,5\n0|1,250\n"), InvalidArgument);
+  EXPECT_EQ(Scored(points, "click;tags\n1;2,5\n0;1,250\n"), Scored(points, points));
+  EXPECT_EQ(Scored(points, "click|tags\n1|2,5\n0|1,250\n"), Scored(points, points));
 }
 
 TEST_F(DoubtfulCellsTest, ARowIsNotScoredByAnothersList) {
@@ -164,7 +166,9 @@ TEST_F(DoubtfulCellsTest, ARowIsNotScoredByAnothersList) {
 
 TEST_F(DoubtfulCellsTest, PairsThatWereTrainedAsListsAreScoredSo) {
   const std::string trained = "click\tprice\ttags\n1\t2.5\t3,17\n0\t2\t0,17\n";
-  EXPECT_EQ(Scored(trained, trained).at(1), Parse(trained).at(1).second);
+  const ColumnOptions point{.decimal = '.'};
+  EXPECT_EQ(Scored(trained, trained, point, point).at(1), Parse(trained, point).at(1).second);
+  EXPECT_THAT(ScoringError(trained, "price\ttags\n2\t3,17\n", point), HasSubstr("--decimal"));
 }
 
 }  // namespace

@@ -20,6 +20,7 @@ bool SplitCells(std::string_view line, char separator, Cells& cells, std::string
 struct Spacing {
   bool words = false;
   bool all_in_brackets = false;  // Even inside quotes, as up to release 0.8.0.
+  bool quotes_anywhere = false;  // A word such as Levi's counts as quoted, as up to release 0.9.0.
 };
 
 // Splits a|b|c or [1, 2], and leaves `values` empty if the cell is no list.

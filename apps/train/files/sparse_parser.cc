@@ -184,8 +184,8 @@ bool AreTableWithBars(Lines lines, const ColumnOptions& options) {
   if (!names_change || options.scoring) return false;
   if (lacks_features) return true;
   throw InvalidArgument(
-      "this could be a table with bars, or Vowpal Wabbit. For a table, give the label's number "
-      "with --label. For Vowpal Wabbit, put a space before the first bar");
+      "this could be a table with bars, or Vowpal Wabbit. For a table, give --columns. "
+      "For Vowpal Wabbit, put a space before the first bar");
 }
 
 }  // namespace paceline

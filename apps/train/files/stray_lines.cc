@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "paceline/errors.h"
 
@@ -11,8 +12,7 @@ namespace paceline {
 namespace {
 
 constexpr std::string_view kHeaderAdvice =
-    "Put each table in a file of its own. If the model's had no header, remove this one, or name "
-    "the columns 0, 1, 2 and so on";
+    "Put each table in a file of its own, and give --columns only to files with no header";
 
 bool IsRule(const Cells& cells) {
   const auto has_dashes = [](std::string_view cell) { return HasOnly(cell, "-="); };
@@ -20,9 +20,20 @@ bool IsRule(const Cells& cells) {
          std::ranges::any_of(cells, [](std::string_view cell) { return cell.size() > 2; });
 }
 
+bool IsNumber(std::string_view cell) { return ParseSavedNumber(cell, ',').has_value(); }
+
+bool IsBlank(std::string_view cell) { return IsMissing(cell) || HasOnly(cell, "?-."); }
+
+// As EUR, m2 or %, and unlike <5 or 3|4.
+bool MayBeUnit(std::string_view cell) {
+  return !IsBlank(cell) && (std::ranges::any_of(cell, absl::ascii_isalpha) ||
+                            std::ranges::none_of(cell, absl::ascii_isdigit));
+}
+
 }  // namespace
 
-StrayLines::StrayLines(const std::vector<Column>& columns, const std::vector<KnownLabel>& known) {
+StrayLines::StrayLines(const std::vector<Column>& columns, const std::vector<KnownLabel>& known)
+    : columns_(columns) {
   if (!known.empty()) known_.emplace("", known);
   for (size_t i = 0; i < columns.size(); ++i) {
     const std::string& name = columns[i].name;
@@ -34,7 +45,38 @@ StrayLines::StrayLines(const std::vector<Column>& columns, const std::vector<Kno
   }
 }
 
+void StrayLines::NoteFirstRows(std::span<const std::string> rows, char separator) {
+  std::vector<std::vector<std::string>> table;
+  Cells cells;
+  std::string storage;
+  for (const std::string& row : rows) {
+    SplitCells(row, separator, cells, storage);
+    if (cells.size() < columns_.size() || IsComment(row) || IsHeader(cells)) continue;
+    if (table.empty() || !std::ranges::equal(cells, table.front()))
+      table.emplace_back(cells.begin(), cells.end());
+  }
+  if (table.empty()) return;
+  std::string unit;
+  for (size_t i = 0; i < columns_.size(); ++i) {
+    const Column& column = columns_[i];
+    const std::string& first = table.front()[i];
+    if (!column.IsFeature()) continue;
+    if (IsNumber(first)) return;
+    if (column.kind != Column::Kind::kAny || column.kept || !MayBeUnit(first)) continue;
+    const auto below = std::span(table).subspan(1);
+    const auto has_number = [&](const auto& row) { return IsNumber(row[i]); };
+    const auto has_word = [&](const auto& row) { return MayBeUnit(row[i]) && !has_number(row); };
+    if (std::ranges::none_of(below, has_number) || std::ranges::any_of(below, has_word)) continue;
+    unit = fmt::format(
+        "column {0} has {1} above its numbers, so this may be a row of units. Remove it, or pass "
+        "--keep {0} if it is an example",
+        Excerpt(column.name), Excerpt(first));
+  }
+  unit_ = std::move(unit);
+}
+
 void StrayLines::Check(std::string_view line, const Cells& cells) {
+  const std::string unit = std::exchange(unit_, {});
   const std::string_view label = label_at_ ? cells[*label_at_] : "";
   if (label_at_ && (UsualLabel(label) || (known_ && known_->MayBe(label)))) {
     ++labelled_;
@@ -43,10 +85,16 @@ void StrayLines::Check(std::string_view line, const Cells& cells) {
   if (IsComment(line)) {
     throw InvalidArgument("this could be a comment or a row: remove it, or quote its first cell");
   }
+  if (std::ranges::all_of(cells, &std::string_view::empty)) {
+    throw InvalidArgument(
+        "all cells are empty, so this could be a blank row or an example. Remove it, or write \\N "
+        "in a cell to have it scored");
+  }
   if (IsRule(cells)) throw InvalidArgument("this line of dashes is no row: remove it");
   if (IsHeader(cells)) {
     throw InvalidArgument(fmt::format("this is a header, and no row. {}", kHeaderAdvice));
   }
+  if (!unit.empty()) throw InvalidArgument(unit);
   if (IsMissing(label) || std::ranges::none_of(label, absl::ascii_isalpha)) return;
   if (++with_words_ == 1) first_word_ = label;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <span>
 #include <string>
 
 #include "apps/train/files/cells.h"
@@ -15,12 +16,16 @@ class StrayLines {
  public:
   StrayLines(const std::vector<Column>& columns, const std::vector<KnownLabel>& known);
 
+  // Those right under a header, where spreadsheets often have a row of units.
+  void NoteFirstRows(std::span<const std::string> rows, char separator);
   void Check(std::string_view line, const Cells& cells);
   void Finish() const;
 
  private:
   bool IsHeader(const Cells& cells) const;
 
+  std::vector<Column> columns_;
+  std::string unit_;  // Why the first row may be one of units.
   std::set<std::string> names_;
   std::optional<size_t> label_at_;
   std::set<std::string> label_names_{"label", "click"};

@@ -1,12 +1,13 @@
 """A model was trained on a table with no header, and the file to score has the header
 `click,ad,site`. `predict` scores the header as a row, with no warning, so every score is one line
-late. (`train` takes the same line for a header.) A refusal would be fine. With --control the file
+late. A refusal would be fine. With --control the file
 to score has no header.
 """
 
 import subprocess
 
 import numpy as np
+from clicks import numbered
 
 from verdict import conclude, need, on_cluster
 
@@ -21,9 +22,12 @@ def main(job, scratch, control):
     rows = [f"{ad % 2},ad{ad},site{site}\n" for ad, site in zip(ads, sites, strict=True)]
     (scratch / "train.csv").write_text("".join(rows))
     (scratch / "new.csv").write_text("click,ad,site\n" * (not control) + "".join(rows[:100]))
-    need(run("train", "train.csv", "--workers=2", "--batch=16").returncode == 0, "train")
+    need(
+        run("train", "train.csv", "--workers=2", "--batch=16", *numbered(3)).returncode == 0,
+        "train",
+    )
 
-    done = run("predict", "new.csv")
+    done = run("predict", "new.csv", *numbered(3))
     scores = np.array(done.stdout.split(), float)
     print("expected: 100 scores that fit the 100 rows, or a refusal")
     print(f"seen: exit code {done.returncode}, {len(scores)} scores, stderr {done.stderr!r}")

@@ -1,9 +1,11 @@
 """`--label 0` refuses a table with no header if its first row has a list, a decimal comma or
-a space. That row is cut at the mark, and taken for a header. The control leaves --label out.
+a space. That row is cut at the mark, and taken for a header. The control names the label `label`.
 """
 
 import random
 import subprocess
+
+from clicks import numbered
 
 import verdict
 
@@ -21,7 +23,7 @@ def main(job, folder, control):
         rows = (row.format(draw.randrange(2), draw.randrange(9)) for _ in range(300))
         (folder / "day").write_text("\n".join([*rows, ""]))
         line = f"paceline train day --holdout 0 --batch 50 --model m{number} --job {job}"
-        command = [*line.split(), *([] if control else ["--label", "0"])]
+        command = [*line.split(), *(["--columns=label,1,2"] if control else numbered(3))]
         done = subprocess.run(command, cwd=folder, capture_output=True, text=True, check=False)
         print(f"{name}:", (done.stdout or done.stderr).strip())
         broken |= not done.stdout.startswith("trained   300 ")

@@ -3,13 +3,12 @@
 many, with exit code 0, so each stands beside the wrong row.
 
 Kind: wrong answer
-Promise: docs/training.md: "If the model's data had no header, [refused] is a first line of words
-  that the model has never met", and blank rows and titles above the data are skipped.
+Promise: docs/training.md: a table has a header with the model's columns, or needs --columns.
 """
 
 import random
 
-from clicks import cli, ok
+from clicks import cli, numbered, ok
 
 from verdict import conclude, on_cluster
 
@@ -20,7 +19,7 @@ def main(job, folder, control):
     lines = [""] * (not control) + ["city", "rome", "oslo", "rome"]
     for name, text in ("day1.csv", known), ("day2.csv", lines):
         (folder / name).write_text("".join(line + "\n" for line in text))
-    ok(job, "train", folder / "day1.csv", "--label", 0, "--holdout", 0, "--batch", 50)
+    ok(job, "train", folder / "day1.csv", *numbered(2), "--holdout", 0, "--batch", 50)
     done = cli(job, "predict", folder / "day2.csv")
     scores = done.stdout.split()
     print(f"3 rows, {len(scores)} scores, exit code {done.returncode}.", done.stderr)

@@ -26,10 +26,11 @@ def main(job, folder, control):
     pairs = [(draw.randrange(1, 500), draw.randrange(500, 900)) for _ in range(4000)]
     rows = [f"{hashed(user)},{hashed(item)}\n" for user, item in pairs]
     (folder / "day1.csv").write_text("".join(f"{draw.randrange(2)},{row}" for row in rows))
-    verdict.need(cli(job, folder, "train --workers 1 day1.csv") == 0, "training fails")
+    train = "train --workers 1 day1.csv --columns click,user,item"
+    verdict.need(cli(job, folder, train) == 0, "training fails")
     first = ["9fa3c2bd,77c0ffee\n", next(row for row in rows if row[:8].isdigit())]
     (folder / "new.csv").write_text("".join([*(first[::-1] if control else first), *rows[:50]]))
-    return cli(job, folder, "predict new.csv") != 0
+    return cli(job, folder, "predict new.csv --columns user,item") != 0
 
 
 verdict.conclude(verdict.on_cluster, main)

@@ -1,7 +1,7 @@
 """NumPy writes a header as a comment. A later file's shows that two columns have changed places,
 but `predict` scored each with the other's weights, and `train` (--train) trained it so.
 
-The control's columns stay.
+Each run needs --columns, which then gives the right weights. The control's columns stay.
 Promise: docs/training.md (Columns)
 """
 # Variants: --train
@@ -9,7 +9,7 @@ Promise: docs/training.md (Columns)
 import sys
 
 import numpy as np
-from clicks import cli, ok
+from clicks import ok, refused
 
 from verdict import conclude, on_cluster
 
@@ -24,15 +24,14 @@ def main(job, folder, control):
         return folder / name
 
     day = write("day.csv", "label,ad,site")
-    new = write("new.csv", "label,ad,site" if control else "label,site,ad")
+    new = write("new.csv", names := "label,ad,site" if control else "label,site,ad")
     train = ["train", "--workers=1", "--batch=32"]
-    ok(job, *train, day)
-    scores = ok(job, "predict", day)
-    done = cli(job, *(train if "--train" in sys.argv else ["predict"]), new)
-    print(done.returncode, done.stderr)
-    if done.returncode:
-        return control or "earlier order" not in done.stderr
-    return ok(job, "predict", new) != scores
+    ok(job, *train, day, "--columns=label,ad,site")
+    scores = np.array(ok(job, "predict", day, "--columns=label,ad,site").split(), float)
+    if not refused(job, "--columns", *(train if "--train" in sys.argv else ["predict"]), new):
+        return True
+    moved = np.array(ok(job, "predict", new, f"--columns={names}").split(), float)
+    return not np.allclose(moved, scores, atol=1e-5)
 
 
 conclude(on_cluster, main)

@@ -9,7 +9,7 @@ Promise: docs/training.md (Formats): comments are skipped, and labels may be any
 import random
 import sys
 
-from clicks import cli
+from clicks import cli, numbered
 
 from verdict import conclude, on_cluster
 
@@ -23,7 +23,7 @@ def main(job, folder, control):
     rows = [mark.join([draw.choice(labels), *draw.sample(cities, 2)]) for _ in range(300)]
     (folder / "day.txt").write_text("\n".join(rows if control else comments + rows) + "\n")
     done = cli(
-        job, "train", folder / "day.txt", "--label=0", "--keep=1,2", "--workers=1", "--batch=32"
+        job, "train", folder / "day.txt", *numbered(3), "--keep=1,2", "--workers=1", "--batch=32"
     )
     print(done.returncode, done.stderr[-250:])
     return done.returncode != 0

@@ -1,7 +1,7 @@
 """Criteo's table was refused if its last column could be a label too: after fillna("-1"), or with
 categories encoded as 0, 1, 2 and so on (--encoded).
 
-The control leaves those cells empty, and has hashes.
+Such a table needs `--columns criteo`. The control leaves those cells empty, and has hashes.
 Promise: docs/training.md (Formats): a label, 13 numbers and 26 categories
 """
 # Variants: --encoded
@@ -9,7 +9,7 @@ Promise: docs/training.md (Formats): a label, 13 numbers and 26 categories
 import random
 import sys
 
-from clicks import cli
+from clicks import cli, refused
 
 from verdict import conclude, on_cluster
 
@@ -25,7 +25,10 @@ def main(job, folder, control):
         cells = [draw.randrange(2), *(draw.randrange(50) for _ in range(13)), *names]
         rows.append("\t".join(map(str, cells)) + "\n")
     (folder / "day.tsv").write_text("".join(rows))
-    done = cli(job, "train", folder / "day.tsv", "--workers=1", "--batch=32")
+    train = "train", folder / "day.tsv", "--workers=1", "--batch=32"
+    if not control and not refused(job, "--columns criteo", *train):
+        return True
+    done = cli(job, *train, *([] if control else ["--columns=criteo"]))
     print(done.returncode, done.stderr[-350:])
     return done.returncode != 0
 

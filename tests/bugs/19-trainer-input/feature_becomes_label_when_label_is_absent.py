@@ -1,6 +1,6 @@
 """A file that lacks the model's label is trained with one of its features as the label.
 
-Both days have a header and `--label 0`. Day two is an export without the label's column. With
+Both days have a header and `--label y`. Day two is an export without the label's column. With
 `--by-name` the model's label is `bought`, and a run with no `--label` takes its feature `click`. In
 the controls day two has the columns and options of day one.
 """
@@ -41,7 +41,7 @@ def main(job, folder, control):
 
     by_name = "--by-name" in sys.argv
     label, flag, option = (
-        ("bought", "click", "--label bought") if by_name else ("y", "app", "--label 0")
+        ("bought", "click", "--label bought") if by_name else ("y", "app", "--label y")
     )
     whole = f"{label},{flag},ad", "{click},{flag},a{ad}"
     write(folder / "day1", *whole)

@@ -5,6 +5,8 @@ be fine. With --control the file to score has no header.
 
 import subprocess
 
+from clicks import numbered
+
 from verdict import conclude, need, on_cluster
 
 ROWS = 100
@@ -18,9 +20,12 @@ def main(job, scratch, control):
     rows = [f"ad{row % 30},site{row % 7}\n" for row in range(ROWS)]
     (scratch / "train.csv").write_text("".join(f"{i % 2},{row}" for i, row in enumerate(rows)))
     (scratch / "new.csv").write_text("ad,site\n" * (not control) + "".join(rows))
-    need(run("train", "train.csv", "--workers=1", "--batch=16").returncode == 0, "train")
+    need(
+        run("train", "train.csv", "--workers=1", "--batch=16", *numbered(3)).returncode == 0,
+        "train",
+    )
 
-    done = run("predict", "new.csv")
+    done = run("predict", "new.csv", *["--columns=1,2"] * control)
     scores = done.stdout.split()
     print(f"expected: {ROWS} scores, or a refusal")
     print(f"seen: exit code {done.returncode}, {len(scores)} scores, stderr {done.stderr!r}")

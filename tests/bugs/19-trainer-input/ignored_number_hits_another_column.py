@@ -8,7 +8,7 @@ import subprocess
 
 import verdict
 
-HEADER = "label,ad,site,hour"
+COLUMNS = "label,id,ad,site,hour"
 
 
 def rows(seed, count=600):
@@ -37,10 +37,11 @@ def main(job, folder, control):
 
     write("day1.csv", with_ids(rows(1)))
     write("day2.csv", with_ids(rows(2, 2000)) if control else rows(2, 2000))
-    verdict.need(run("train", "day1.csv", "--ignore", "1").returncode == 0, "day 1")
-    second = run("train", "day2.csv")
-    if second.returncode != 0:
-        return False  # A refusal is fine.
+    first = run("train", "day1.csv", "--ignore", "1", "--columns", COLUMNS)
+    verdict.need(first.returncode == 0, "day 1")
+    columns = COLUMNS if control else COLUMNS.replace("id,", "")
+    second = run("train", "day2.csv", "--columns", columns, *["--ignore=id"] * control)
+    verdict.need(second.returncode == 0, "day 2")
     auc = float(second.stdout.split()[-1])
     print("auc", auc)
     return auc < 0.7

@@ -3,12 +3,12 @@
 Day one has decimal commas between tabs. Day two's prices are empty, so the model forgets its mark,
 and `predict` reads `1,250` as 1250. In each control, day two is written as day one is.
 
-With `--by-number` both days have a header and `--label 0`, and day two's columns are reordered.
+With `--reordered` both days have a header and `--label`, and day two's columns are reordered.
 With `--criteo` day two is a piece of a Criteo table that lacks the header.
 With `--formats` day one is libsvm, and day two and the scored file are libffm.
 """
 
-# Variants: --by-number --criteo --formats
+# Variants: --reordered --criteo --formats
 
 import random
 import subprocess
@@ -23,11 +23,11 @@ CRITEO_ROW = "{click}," + "1," * 13 + "{id}" + ",ab" * 25
 # The header and a row of day one and of day two, the rows of day two, and the options.
 FIRST, SECOND, ROWS, OPTIONS = {
     "": (("click\tprice\ts", "{click}\t{price}\ts"), ("click\tprice\ts", "{click}\t\ts"), 20, ""),
-    "--by-number": (
+    "--reordered": (
         ("clicked,ad,app", "{click},a{ad},{flag}"),
         ("app,ad,clicked", "{flag},a{ad},{click}"),
         4000,
-        "--label 0",
+        "--label clicked",
     ),
     "--criteo": ((CRITEO, CRITEO_ROW), ("", CRITEO_ROW), 20, ""),
     "--formats": (("", "{click} {ad}:1 50:1"), ("", "{click} 1:{ad}:1 2:50:1"), 5, ""),

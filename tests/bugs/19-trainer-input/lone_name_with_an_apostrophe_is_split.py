@@ -1,12 +1,10 @@
-"""A list of the one name [Levi's 501] is split at its space, and scores as an unseen name. In
+"""A list of the one name [Levi's 501] was split at its space, and scored as an unseen name. In
 [Levi's 501, other] the name has its weight.
 
 The control leaves the apostrophe out.
 Promise: docs/training.md: "In brackets, spaces separate numbers and quoted names"
-Cause: IsBareWord() is false for a word with a quote or a bracket anywhere in it.
 Kind: wrong answer, in silence
 """
-# Open: a word with a quote anywhere in it counts as quoted.
 
 import random
 

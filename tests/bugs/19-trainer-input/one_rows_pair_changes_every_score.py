@@ -43,7 +43,8 @@ def main(job, folder, control):
     among = cli(job, "predict", write("among.csv", [other, *rows]))
     if among.returncode == 2:
         print("refused:", among.stderr)
-        need(not control and '"price" holds' in among.stderr, "the refusal names its cause")
+        cause = '"price" holds' if "--list" in sys.argv else "--decimal"
+        need(not control and cause in among.stderr, "the refusal names its cause")
         return False
     scores = among.stdout.split()[1:]
     changed = sum(a != b for a, b in zip(alone, scores, strict=True))

@@ -1,13 +1,14 @@
 """One cell such as 3,5 among a day's decimal points stops the column from showing decimal commas.
 
 `predict` then splits each price of a file with decimal commas, such as 12,05, into two ids, with no
-warning. In the control the training file has no such cell.
+warning. Both runs need --decimal. The control's training file has no such cell.
 """
 
 import random
 import subprocess
 
 import numpy as np
+from clicks import refused
 
 import verdict
 
@@ -27,9 +28,12 @@ def main(job, folder, control):
     text = "".join(["click\tprice\n", *rows[5000:]])
     (folder / "points.tsv").write_text(text)
     (folder / "commas.tsv").write_text(text.replace(".", ","))
-    cli("train day.tsv --workers 1 --batch 50")
+    cli("train day.tsv --workers 1 --batch 50 --decimal .")
+    if not refused(job, "--decimal", "predict", folder / "commas.tsv"):
+        return True
     points, commas = (
-        np.array(cli(f"predict {it}.tsv").split(), float) for it in ("points", "commas")
+        np.array(cli(f"predict {it}").split(), float)
+        for it in ("points.tsv", "commas.tsv --decimal ,")
     )
     gap = abs(points - commas)
     print(f"{(gap > 1e-6).sum()} of {len(gap)} scores differ, by up to {gap.max():.2f}")

@@ -45,10 +45,13 @@ def main(job, folder, control):
     if "--pairs" in sys.argv:
         write(folder / "day1", "click,price,tags", '{click},{flag}.50,"1{ad},17"')
         write(folder / "new", "click,price,tags", '{click},2,"1{ad},17"')
-        verdict.need(train("day1").returncode == 0, "day one fails")
+        verdict.need(train("day1 --decimal .").returncode == 0, "day one fails")
+        if "--decimal" not in cli("predict new").stderr:
+            return True
         header, rows = (folder / "new").read_text().split("\n", 1)
         (folder / "led").write_text(f'{header}\n0,2.50,"11,17"\n{rows}')
-        right, found = scores("led")[1:], scores("led")[1:] if control else scores("new")
+        right = scores("led --decimal .")[1:]
+        found = right if control else scores("new --decimal .")
     elif "--same-name" in sys.argv:
         for name in "day1", "new":
             write(

@@ -1,14 +1,10 @@
-"""`predict` refuses the very file that `train` took with no option, though it has the model's own
-decimal mark. The file has decimal commas, prices such as 1.250, and a column of versions such as
-3.14 that is empty in the first 200 lines. 0.8.0 scores it, as it was trained.
+"""`predict` refused the very file that `train` took, though it has the model's own decimal mark.
+The file has decimal commas, prices such as 1.250, and a column of versions such as 3.14 that is
+empty in the first 200 lines. Both commands need --decimal for it, and then take it.
+
 With --pairs it has decimal points, and tags such as `3,5` beside `3.0`.
 With --control the versions are there from the first line, or the tag is written `3`.
-Every model that 0.8.0 trained on a file with such versions is hit too, wherever they stand.
-
-Kind: needless error
-Promise: docs/training.md: "A table is read as the model's last training file was. Its separator and
-  decimal mark settle any doubt". A file is refused only if its other rows make a cell read "against
-  what the model has learnt". The upgrade step, "save it with the model's decimal mark", is met.
+Promise: docs/training.md (Decimal marks)
 """
 
 # Variants: --pairs
@@ -16,7 +12,7 @@ Promise: docs/training.md: "A table is read as the model's last training file wa
 import random
 import sys
 
-from clicks import cli, ok
+from clicks import cli, ok, refused
 
 from verdict import conclude, on_cluster
 
@@ -34,8 +30,11 @@ def main(job, folder, control):
     header = "label\tprice\ttags" if "--pairs" in sys.argv else "label;price;version"
     path = folder / "day1.csv"
     path.write_text("".join(line + "\n" for line in [header, *map(row, range(600))]))
-    ok(job, "train", path, "--batch", 50)
-    done = cli(job, "predict", path)
+    mark = "--decimal=." if "--pairs" in sys.argv else "--decimal=,"
+    if not refused(job, "--decimal", "train", path):
+        return True
+    ok(job, "train", path, "--batch", 50, mark)
+    done = cli(job, "predict", path, mark)
     print(f"exit code {done.returncode}, {len(done.stdout.split())} scores.", done.stderr)
     return done.returncode != 0
 

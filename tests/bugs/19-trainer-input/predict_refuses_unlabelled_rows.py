@@ -16,13 +16,15 @@ def main(job, scratch, control):
     texts = ["label,text", *(f'{row % 2},"dear\nuser {row % 6}"' for row in range(200))]
     weighted = [f"{row % 2},ad{row % 6},site{row % 5},{row % 3 + 1}" for row in range(200)]
     assert run("train", "texts", texts).returncode == 0
-    assert run("train", "weighted", weighted, "--label", "0", "--weight", "3").returncode == 0
+    named = "--columns=label,ad,site,weight"
+    assert run("train", "weighted", weighted, named, "--weight", "3").returncode == 0
     scores = []
-    for model, lines in ("texts", texts[:3]), ("weighted", weighted[:2]):
-        done = run("predict", model, lines if control else [x.split(",", 1)[1] for x in lines])
+    for model, lines, options in ("texts", texts[:3], []), ("weighted", weighted[:2], [named]):
+        short = [x.split(",", 1)[1] for x in lines], *(x.replace("label,", "") for x in options)
+        done = run("predict", model, *((lines, *options) if control else short))
         print(f"expected: 2 scores\nseen: {done.stdout.split()} {done.stderr.strip()}")
         scores.append(len(done.stdout.split()) == 2 and done.stdout)
-        scores.append(done.stdout == run("predict", model, lines).stdout)
+        scores.append(done.stdout == run("predict", model, lines, *options).stdout)
     return not all(scores)
 
 

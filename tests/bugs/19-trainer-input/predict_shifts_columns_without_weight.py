@@ -19,7 +19,12 @@ def run(job, folder, verb, lines, *options):
     return subprocess.run(words, capture_output=True, text=True, check=verb == "train")
 
 
+def columns(names):
+    return f"--columns={','.join(names)}"
+
+
 def main(control):
+    names = ["label", "site", "ad", "weight"]
     draw, rows = random.Random(0), []
     for _ in range(4000):
         site, ad = draw.randrange(6), draw.randrange(6)
@@ -29,14 +34,13 @@ def main(control):
         paceline.local_cluster(shards=1, replicas=1, durability="memory") as job,
         tempfile.TemporaryDirectory() as folder,
     ):
-        run(job, folder, "train", map(",".join, rows), "--label", "0", "--weight", "3")
-        whole = run(job, folder, "predict", map(",".join, rows[:200]))
+        run(job, folder, "train", map(",".join, rows), columns(names), "--weight", "3")
+        whole = run(job, folder, "predict", map(",".join, rows[:200]), columns(names))
         kept = slice(1, 3) if control else slice(0, 3)
-        short = run(job, folder, "predict", (",".join(row[kept]) for row in rows[:200]))
+        lines = (",".join(row[kept]) for row in rows[:200])
+        short = run(job, folder, "predict", lines, columns(names[kept]))
     assert whole.returncode == 0, whole.stderr
-    if short.returncode == 2:
-        print("refused:", short.stderr)
-        return 0
+    assert short.returncode == 0, short.stderr
     pairs = zip(whole.stdout.split(), short.stdout.split(), strict=True)
     gaps = [abs(float(one) - float(other)) for one, other in pairs]
     wrong = sum(gap > 1e-6 for gap in gaps)

@@ -14,7 +14,7 @@ from verdict import conclude, on_cluster
 
 def main(job, scratch, control):
     def run(*words):
-        command = ["paceline", *words, str(path), "--job", job]
+        command = ["paceline", *words, str(path), "--job", job, "--columns=label,bid,age"]
         return subprocess.run(command, capture_output=True, text=True, timeout=100)
 
     rng, path, labels = random.Random(0), scratch / "clicks.csv", []
@@ -24,16 +24,15 @@ def main(job, scratch, control):
             labels.append(int(rng.random() < (0.8 if bid < 6 else 0.1)))
             line = f"{labels[-1]};{bid:.2f};{age:.2f}"
             print(line if control else line.replace(".", ","), file=file)
-    trained = run("train", "--json", "--batch", "64")
+    trained = run("train", "--separator=;", "--json", "--batch", "64")
     assert trained.returncode == 0, trained.stderr
     auc = json.loads(trained.stdout)["auc"]
     assert auc > 0.75
     print(f"lines like {path.read_text().splitlines()[:2]}")
     print(f"expected: predict scores the held-out rows as train did, with an AUC of {auc:.3f}")
-    scored = run("predict")
-    if scored.returncode == 2:
-        print(f"seen: a refusal, {scored.stderr.strip()}")
-        return False
+    if not control and "--separator" not in run("predict").stderr:
+        return True
+    scored = run("predict", "--separator=;")
     assert scored.returncode == 0, scored.stderr
     scores, clicked = np.array(scored.stdout.split(), float)[4000:], np.array(labels[4000:]) == 1
     seen = (np.sign(scores[clicked][:, None] - scores[~clicked]).mean() + 1) / 2

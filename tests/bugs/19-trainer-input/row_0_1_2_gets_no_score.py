@@ -1,21 +1,18 @@
 """A model is trained on a table of small numbers with no header. A file to score begins with the
-row `0,1,2`. `predict` takes it for a header, and drops it and every later row like it, with exit
-code 0 and no warning. So the scores stand beside the wrong rows.
-With --pandas the files do have pandas' header `0,1,2`, the one that `predict`'s errors advise.
-Rows that equal it are dropped by `predict`, and by `train` too.
+row `0,1,2`. `predict` took it for a header, and dropped it and every later row like it. With
+--columns each row gets its score, and without it the file is refused.
+With --pandas the files do have pandas' header `0,1,2`, which is refused.
 
 Promise: docs/training.md: `predict` "prints each row's chance of a click on a line of its own, in
-order", and a line that "looks like another header" is refused.
-Kind: wrong answer
+order"
 """
 
-# Open: nothing in a file tells such a row from the header that pandas writes.
 # Variants: --pandas
 
 import random
 import sys
 
-from clicks import cli, ok
+from clicks import numbered, ok, refused
 
 from verdict import conclude, on_cluster
 
@@ -31,12 +28,14 @@ def main(job, folder, control):
         (folder / name).write_text("".join(line + "\n" for line in header + lines))
         return folder / name
 
-    options = "--label", 0, "--holdout", 0, "--batch", 50
-    print("of 600 rows:", ok(job, "train", write("day1.csv", known), *options).strip())
-    done = cli(job, "predict", write("day2.csv", rows))
-    scores = done.stdout.split()
-    print(f"{len(rows)} rows, {len(scores)} scores, exit code {done.returncode}.", done.stderr)
-    return done.returncode == 0 and len(scores) != len(rows)
+    day1, day2 = write("day1.csv", known), write("day2.csv", rows)
+    if header:
+        is_refused = refused(job, "--columns", "train", day1, "--label=0")
+        return not (is_refused and refused(job, "Remove the line", "train", day1, *numbered(3)))
+    ok(job, "train", day1, "--columns=label,a,b", "--holdout", 0, "--batch", 50)
+    scores = ok(job, "predict", day2, "--columns=label,a,b").split()
+    print(f"{len(rows)} rows, {len(scores)} scores")
+    return len(scores) != len(rows) or not refused(job, "--columns", "predict", day2)
 
 
 if __name__ == "__main__":

@@ -1,17 +1,15 @@
-"""`predict` scores a row with the other decimal mark by what its neighbours show.
+"""`predict` scored a row with the other decimal mark by what its neighbours showed.
 
-The model has decimal points. A row whose price is `1,5` scores as 1.5 alone, and as the list 1|5
-beside a row with `2.5`. Both runs exit 0. With --control the other row has `2`.
+The model has decimal points. A row whose price is `1,5` scored as 1.5 alone, and as the list 1|5
+beside a row with `2.5`. Both are refused until --decimal says which is meant. With --control the
+other row has `2`.
 
-Kind: wrong answer
-Promise: no score depends on another row
-Cause: a file that shows both marks falls to the usual one, so OutvotesModel is false.
+Promise: docs/training.md (Decimal marks)
 """
-# Open: wrong answer.
 
 import random
 
-from clicks import cli, ok
+from clicks import ok, refused
 
 from verdict import conclude, on_cluster
 
@@ -25,12 +23,12 @@ def main(job, folder, control):
 
     rows = [pick(["1\t1.5", "0\t1", "0\t5", "0\t2.5"]) for _ in range(2000)]
     ok(job, "train", write(*rows), "--batch", 20)
-    alone = cli(job, "predict", write("0\t1,5"))
-    beside = cli(job, "predict", write("0\t1,5", "0\t2" if control else "0\t2.5"))
-    print("alone", alone.stdout.split(), "beside", beside.stdout.split(), beside.stderr)
-    if alone.returncode or beside.returncode:
-        return False
-    return alone.stdout.split()[0] != beside.stdout.split()[0]
+    scores = set()
+    for rows in ["0\t1,5"], ["0\t1,5", "0\t2" if control else "0\t2.5"]:
+        if not refused(job, "--decimal", "predict", write(*rows)):
+            return True
+        scores.add(ok(job, "predict", write(*rows), "--decimal=,").split()[0])
+    return scores != set(ok(job, "predict", write("0\t1.5")).split())
 
 
 if __name__ == "__main__":

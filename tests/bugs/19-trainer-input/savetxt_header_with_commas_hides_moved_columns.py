@@ -6,7 +6,7 @@ Promise: docs/training.md (Columns)
 """
 
 import numpy as np
-from clicks import cli, ok
+from clicks import ok, refused
 
 from verdict import conclude, on_cluster
 
@@ -16,10 +16,8 @@ def main(job, folder, control):
     mark = " " if control else ", "
     np.savetxt(folder / "day", rows, "%d", header=mark.join(["label", "user", "ad"]))
     np.savetxt(folder / "new", rows[:, [0, 2, 1]], "%d", header=mark.join(["label", "ad", "user"]))
-    ok(job, "train", folder / "day", "--workers=1", "--batch=32")
-    expected, done = ok(job, "predict", folder / "day"), cli(job, "predict", folder / "new")
-    print(expected.split()[:2], done.stdout.split()[:2])
-    return done.returncode == 0 and done.stdout != expected
+    ok(job, "train", folder / "day", "--workers=1", "--batch=32", "--columns=label,user,ad")
+    return not refused(job, "--columns", "predict", folder / "new")
 
 
 conclude(on_cluster, main)

@@ -8,6 +8,8 @@ Promise: docs/training.md (Formats): a table with no header may have any columns
 import random
 import subprocess
 
+from clicks import numbered
+
 from verdict import conclude, on_cluster
 
 
@@ -18,7 +20,7 @@ def main(job, folder, control):
             cells = draw.choices("abc", k=38 + control)
             print(draw.randrange(2), *cells, draw.randrange(2), sep=",", file=file)
     words = ["paceline", "train", folder / "day.csv", "--workers=1", "--batch=100", "--job", job]
-    done = subprocess.run([*words, "--label=0"], capture_output=True, text=True)
+    done = subprocess.run([*words, *numbered(40 + control)], capture_output=True, text=True)
     print(done.returncode, done.stderr[-150:])
     return done.returncode != 0
 

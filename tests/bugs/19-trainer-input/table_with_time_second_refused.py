@@ -4,6 +4,8 @@
 
 import subprocess
 
+from clicks import numbered
+
 from verdict import conclude, on_cluster
 
 
@@ -12,7 +14,7 @@ def main(job, scratch, control):
         for row in range(500):
             time, ad = f"2027-01-07T{row % 24:02}:00:00", f"ad{row % 7}"
             print(row % 2, *([ad, time] if control else [time, ad]), sep=",", file=file)
-    command = ["paceline", "train", str(path), "--job", job, "--label", "0"]
+    command = ["paceline", "train", str(path), "--job", job, *numbered(3)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=100)
     assert done.returncode in (0, 2), done.stderr
     print(f"expected: a table with lines like {path.read_text().splitlines()[0]!r} is trained")

@@ -19,8 +19,9 @@ def main(job, folder, control):
 
     features = [f"u{row % 60},s{row % 7}" for row in range(3000)]
     rows = [f"{int(row % 3 == 0)},{cells}" for row, cells in enumerate(features)]
-    run("train --workers 1 --batch 30 --holdout 0", rows)
-    scores = run("predict", ([] if control else ["f1,f2"]) + features[:60], not control)
+    run("train --workers 1 --batch 30 --holdout 0 --columns click,user,site", rows)
+    predict = "predict --columns user,site" if control else "predict"
+    scores = run(predict, ([] if control else ["f1,f2"]) + features[:60], not control)
     print("scores for 60 rows:", scores and len(scores))
     return scores is not None and len(scores) != 60
 

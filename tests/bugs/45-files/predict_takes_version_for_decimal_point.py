@@ -8,11 +8,7 @@ said. With --control the versions are written v14.2.
 
 Kind: wrong answer
 Needs: plain use
-Promise: docs/training.md, Scoring new files: "A table is read as the model's last training file was
-  ... Its separator and decimal mark settle any doubt."
-Cause: TableParser's constructor (apps/train/files/table_parser.cc) lets any column's points outvote
-  the model's mark, although that column had the same points when the model was trained with a
-  decimal comma.
+Promise: docs/training.md (Decimal marks)
 """
 
 import random
@@ -22,9 +18,9 @@ from verdict import conclude, need, on_cluster
 
 
 def main(job, scratch, control):
-    def run(command, lines):
+    def run(command, lines, *options):
         (scratch / "day.csv").write_text("\n".join(["label;os;price", *lines]) + "\n")
-        words = ["paceline", command, scratch / "day.csv", "--job", job]
+        words = ["paceline", command, scratch / "day.csv", "--job", job, *options]
         return subprocess.run(words, capture_output=True, text=True)
 
     rng, lines = random.Random(0), []
@@ -32,8 +28,8 @@ def main(job, scratch, control):
         price = rng.choice(["1,25", "2,50", "12,50", "1.250", "2.500"])
         clicked = rng.random() < (0.9 if "." in price else 0.1)
         lines.append(f"{clicked:d};{'v' * control}{rng.choice(['14.2', '15.1', '16.4'])};{price}")
-    need(run("train", lines).returncode == 0, "train")
-    in_whole = dict(zip(lines, run("predict", lines).stdout.split(), strict=True))
+    need(run("train", lines, "--decimal=,").returncode == 0, "train")
+    in_whole = dict(zip(lines, run("predict", lines, "--decimal=,").stdout.split(), strict=True))
     dear = [line for line in lines if "," not in line][:20]
     alone = run("predict", dear)
     if alone.returncode:

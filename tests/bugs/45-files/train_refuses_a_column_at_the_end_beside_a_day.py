@@ -1,10 +1,10 @@
 """A table with no header has a label, a user, the day of the month and the hour. After two days the
-hour is dropped, at the end as the manual says, and `train` refuses the next days' file.
+hour is dropped, at the end, and `train` refuses the next days' file.
 With --added, a table that ends with the day gets a position (1 to 5) at its end after a week.
 If both files are in one run, the advice to pass --keep 3 fails too: the first has no such column.
 The control keeps the width.
 
-Promise: docs/training.md (Columns): with no header, add or remove columns only at the end.
+Promise: docs/training.md (Columns): a later file may add columns, or lack some.
 """
 # Variants: --added
 
@@ -20,7 +20,8 @@ def main(job, folder, control):
             for row in range(1400):
                 end = f",{1 + row % last}" if last else ""
                 file.write(f"{int(row % 3 == 0)},u{row % 60},{days[row % len(days)]}{end}\n")
-        words = f"paceline train {folder / name} --job {job} --label 0 --workers 1 --holdout 0"
+        words = f"paceline train {folder / name} --job {job} --workers 1 --holdout 0"
+        words += " --columns label,user,day" + ",last" * bool(last)
         return subprocess.run(words.split(), stdout=subprocess.DEVNULL).returncode
 
     days, old, new = (range(1, 8), 0, 5) if "--added" in sys.argv else (range(1, 3), 23, 0)

@@ -1,11 +1,11 @@
-"""`predict` misses that `# y,user,ad` has become `# y,ad,user`, and scores with the wrong weights.
+"""`predict` missed that `# y,user,ad` had become `# y,ad,user`, and scored with the wrong weights.
+A comment is no header, so each run needs --columns.
 
 The control names the label `label`.
 """
-# Open: such a comment cannot be told from a remark, or from a row that has been commented out.
 
 import numpy as np
-from clicks import cli, ok
+from clicks import ok, refused
 
 from verdict import conclude, on_cluster
 
@@ -15,10 +15,11 @@ def main(job, folder, control):
     label = "label" if control else "y"
     np.savetxt(folder / "day", rows, "%d", ",", header=f"{label},user,ad")
     np.savetxt(folder / "new", rows[:, [0, 2, 1]], "%d", ",", header=f"{label},ad,user")
-    ok(job, "train", folder / "day", "--workers=1", "--batch=32")
-    expected, done = ok(job, "predict", folder / "day"), cli(job, "predict", folder / "new")
-    print(expected.split()[:2], done.stdout.split()[:2])
-    return done.returncode == 0 and done.stdout != expected
+    train = "train", folder / "day", "--workers=1", "--batch=32", f"--label={label}"
+    if not refused(job, "--columns", *train):
+        return True
+    ok(job, *train, f"--columns={label},user,ad")
+    return not refused(job, "--columns", "predict", folder / "new")
 
 
 conclude(on_cluster, main)

@@ -1,13 +1,13 @@
-"""A table of 40 numbers with no header, a flag first and its label last, is taken for Criteo's.
-So the flag is trained as the label.
+"""A table of 40 numbers with no header, a flag first and its label last, was taken for Criteo's.
+So the flag was trained as the label. It is refused until --columns names its columns.
 
-The control has 41 columns, and is refused.
-Promise: docs/training.md (Formats): a table with no header may have any columns
+The control has 41 columns.
+Promise: docs/training.md (Formats)
 """
-# Open: Criteo's table looks the same once its categories are encoded as numbers.
 
 import random
-import subprocess
+
+from clicks import numbered, ok, refused
 
 from verdict import conclude, on_cluster
 
@@ -18,10 +18,10 @@ def main(job, folder, control):
         for _ in range(300):
             cells = draw.choices("345", k=38 + control)
             print(draw.randrange(2), *cells, draw.randrange(2), sep=",", file=file)
-    words = ["paceline", "train", folder / "day.csv", "--workers=1", "--batch=100", "--job", job]
-    done = subprocess.run(words, capture_output=True, text=True)
-    print(done.returncode, done.stderr[-150:])
-    return done.returncode == 0
+    train = "train", folder / "day.csv", "--workers=1", "--batch=100"
+    is_refused = refused(job, "--columns", *train)
+    ok(job, *train, *numbered(40 + control, label=39 + control))
+    return not is_refused
 
 
 if __name__ == "__main__":

@@ -1,10 +1,10 @@
-"""In a table with no header, `train` takes a column that was put in before the features for one
-that was added at the end. Every feature then loses its weights, with no error.
+"""In a table with no header, `train` took a column that was put in before the features for one
+that was added at the end. Every feature then lost its weights. Each run needs
+--columns, which keeps them.
 
 The control adds the column at the end.
 Promise: docs/training.md: a file that could be read in two ways stops the run
 """
-# Open: wrong answer.
 
 import subprocess
 
@@ -33,16 +33,19 @@ def main(job, folder, control):
     def rows(columns, count):
         return [f"{int(row % 3 == 0)},{columns(row)}" for row in range(count)]
 
-    def gap(columns):
-        scores = np.array(run("predict", rows(columns, 60)), float)
+    def gap(columns, names):
+        scores = np.array(run(f"predict {names}", rows(columns, 60)), float)
         return scores[USERS % 3 == 0].mean() - scores[USERS % 3 != 0].mean()
 
     train = "train --workers 1 --batch 30 --holdout 0"
-    run(train, rows(features, 3000))
-    before = gap(features)
-    if run(train, rows(wider, 30), not control) is None:
-        return False
-    after = gap(wider)
+    first = "--columns click,user,site"
+    second = f"{first},new" if control else "--columns click,new,user,site"
+    run(f"{train} {first}", rows(features, 3000))
+    before = gap(features, first)
+    if run(train, rows(wider, 30), may_refuse=True) is not None:
+        return True
+    run(f"{train} {second}", rows(wider, 30))
+    after = gap(wider, second)
     print(f"clicks scored {before:.2f} above the rest before the second day, and {after:.2f} after")
     return after < before / 2
 

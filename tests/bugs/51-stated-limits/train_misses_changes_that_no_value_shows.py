@@ -1,11 +1,11 @@
-"""Two columns of a table with no header change places, and lose their weights in `train`.
+"""Two columns of a table with no header change places, and lost their weights in `train`. Such a
+table is refused without --columns.
 
 With --multi, a model of release 0.7.0 knows names with spaces, and has since learnt one without. A
-file with only that one gives the column to --multi, and the others lose their weights.
+file with only that one gives the column to --multi, which would orphan the others, and is refused.
 The control changes nothing.
 Promise: docs/training.md (Columns): values keep their weights, or `train` refuses the file
 """
-# Open: wrong answer.
 # Variants: --multi
 
 import os
@@ -22,6 +22,7 @@ import verdict
 ARCHIVE = Path(__file__).parents[2] / "formats" / "clicks-0.7.0.tar.xz"
 CLICKS = np.arange(60) % 3 == 0
 TRAIN = "train --workers 1 --batch 30 --holdout 0"
+COLUMNS = " --columns click,user,site"
 
 
 def main(job, folder, control):
@@ -36,7 +37,7 @@ def main(job, folder, control):
         return None if done.returncode else done.stdout.split()
 
     def gap(cells):
-        scores = np.array(run("predict", cells), float)
+        scores = np.array(run("predict" + COLUMNS * (not is_multi), cells), float)
         return scores[CLICKS].mean() - scores[~CLICKS].mean()
 
     os.chdir(folder)
@@ -47,9 +48,9 @@ def main(job, folder, control):
         before = gap(cells := "s{1},Town n{0}")
         second = run(TRAIN + " --multi tags" * (not control), "s{1},village", times=2)
     else:
-        run(TRAIN, "u{0},s{1}", times=50)
+        run(TRAIN + COLUMNS, "u{0},s{1}", times=50)
         before = gap("u{0},s{1}")
-        second = run(TRAIN, cells := "u{0},s{1}" if control else "s{1},u{0}")
+        second = run(TRAIN + COLUMNS * control, cells := "u{0},s{1}" if control else "s{1},u{0}")
     if second is None:
         verdict.need(not control, "the second day is trained")
         return False
