@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [files-and-tables-are-told.md](../files-and-tables-are-told.md).
+
 # A short log that was admitted, or taken by 0.8.0, is trained again once it grows and moves
 
 **Found by** reading the fix of [a worse bug](forgotten_retired_log_hides_untrained_lines.md).

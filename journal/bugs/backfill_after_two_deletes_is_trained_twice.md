@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [files-and-tables-are-told.md](../files-and-tables-are-told.md).
+
 # A Delta backfill after two deletes is trained twice
 
 **Found by** an independent test of the connectors. Two commits emptied a partition, and two appends refilled it. The second was trained.

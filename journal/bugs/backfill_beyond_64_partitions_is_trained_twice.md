@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [files-and-tables-are-told.md](../files-and-tables-are-told.md).
+
 # A backfill beyond 64 partitions is trained twice
 
 **Found by** its authors, who had noted it as a limit. After a delete in 66 days, late rows of the first day let the second day's backfill in.

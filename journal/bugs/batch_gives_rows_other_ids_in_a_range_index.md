@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [files-and-tables-are-told.md](../files-and-tables-are-told.md).
+
 # A batch loses ids that pandas stored as a range
 
 **Open, and mended in part.** Found by an independent test of the clients. A batch that was as long as its first file got that file's ids as the index of its `to_pandas()`, whatever its rows were. Any other gets 0, 1, 2... So it was in 0.8.0.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [files-and-tables-are-told.md](../files-and-tables-are-told.md).
+
 # A loop over files waits for its own claim past its timeout
 
 **Open.** Found by an independent test of the fixes. With a timeout of milliseconds, a loop over a `FilePass` blocks for up to 4 s on a healthy job, and its repeats never begin.

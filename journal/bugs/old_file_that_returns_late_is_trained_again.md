@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [files-and-tables-are-told.md](../files-and-tables-are-told.md).
+
 # An archive that 0.7.0 trained is trained again if it returns unpacked
 
 **Found by** a test of the manual's stated limits.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [files-and-tables-are-told.md](../files-and-tables-are-told.md).
+
 # Parquet that is renamed into another partition is trained again
 
 **Found by** a test of the manual's stated limits. A file moved from `state=new/` to `state=done/`, under a pass with no `columns=`.

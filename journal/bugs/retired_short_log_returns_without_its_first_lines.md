@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [files-and-tables-are-told.md](../files-and-tables-are-told.md).
+
 # A retired short log returns without its first lines
 
 **Open.** Found by reading. A log of under 4 KiB is taken, lost and retired. When it returns with more lines, only those are trained, and `paceline events` names the rest.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [files-and-tables-are-told.md](../files-and-tables-are-told.md).
+
 # Delta rows that are compacted and vacuumed before the pass comes are never trained
 
 **Found by** an independent test of the connectors.

@@ -188,14 +188,26 @@ def users(ids, name="user", stored=None):
     return pa.Table.from_pandas(frame, preserve_index=stored)
 
 
-@pytest.mark.parametrize(("first", "name"), [(0, "user"), (100, "user"), (100, None)])
-def test_rows_that_have_moved_do_not_get_the_range_of_a_file(first, name):
-    table, other = users(range(first, first + 2), name), users(range(200, 202), name)
-    shuffled = parquet.Parquet.pick(table, np.array([1, 0]))
-    for batch in shuffled, parquet.Parquet.join([table.slice(1), other.slice(1)]):
-        index = batch.to_pandas().index
-        assert (batch.column_names, index.name, index.tolist()) == (["copy"], None, [0, 1])
-    assert parquet.Parquet.join([table[:1], table[1:]]).equals(table, check_metadata=True)
+@pytest.mark.parametrize("columns", [None, ["user", "copy"]])
+@pytest.mark.parametrize("ids", [range(4), range(108, 100, -2)])
+def test_a_named_range_index_is_a_column_like_any_other_index(tmp_path, ids, columns):
+    found = []
+    for stored in None, True:
+        pq.write_table(users(ids, stored=stored), tmp_path / "users", row_group_size=3)
+        file = parquet.Parquet(tmp_path / "users", columns)
+        mixed = file.pick(file.join([file.read(1), file.read(0)]), np.array([2, 0, 1]))
+        assert mixed.to_pandas()["copy"].to_dict() == {ids[at]: ids[at] for at in (1, 3, 0)}
+        found.append(mixed)
+    assert found[0].equals(found[1])
+    assert parquet.Parquet(tmp_path / "users", ["copy"]).read(0).column_names == ["copy"]
+
+
+@pytest.mark.parametrize("table", [users(range(100, 102), None), users(range(100, 103))[:2]])
+def test_a_range_with_no_name_or_of_another_length_is_dropped(tmp_path, table):
+    pq.write_table(table, tmp_path / "users")
+    batch = parquet.Parquet(tmp_path / "users", None).read(0)
+    index = batch.to_pandas().index
+    assert (batch.column_names, index.name, index.tolist()) == (["copy"], None, [0, 1])
 
 
 @pytest.mark.parametrize("table", [users(range(2), None), users(range(7, 9), stored=True)])

@@ -23,28 +23,31 @@ def cluster(up):
 
 @pytest.mark.parametrize("shuffle", [None, 1])
 @pytest.mark.parametrize("pack", [bytes, gzip.compress])
-def test_a_short_log_that_grows_and_moves_goes_on(cluster, folder, monkeypatch, pack, shuffle):
+def test_a_short_log_that_grows_and_moves_is_finished_and_set_aside(
+    cluster, folder, monkeypatch, capfd, pack, shuffle
+):
     """Each of its forms is gone before it is all trained."""
     monkeypatch.setattr(text_files, "_PIECE_BYTES", 97)
     found, options = [], {"shuffle": shuffle, "header": True}
     for end in 100, 200, 2000:
         shutil.rmtree(folder, ignore_errors=True)
         write_old(folder / f"log{end}", pack(b"id\n" + lines(0, end)))
-        found += first_batch(cluster, "p", folder, 30, **options)
-    assert sorted(found + trained(cluster, "p", folder, 500, **options)) == list(range(2000))
-    assert f"the first lines of {folder}/log2000, which begins with" in events(cluster)
-    assert not warnings(cluster)
+        found += first_batch(cluster, "p", folder, 20, **options)
+    assert sorted(found + trained(cluster, "p", folder, 500, **options)) == list(range(100))
+    assert f"without {folder}/log2000, which begins with" in events(cluster)
+    assert "`paceline admit p FILE` trains it" in capfd.readouterr().err
+    paceline.admit("p", "log2000", cluster.job)
+    assert sorted(trained(cluster, "p", folder, 500, **options)) == list(range(2000))
 
 
-@pytest.mark.parametrize(("cut", "first"), [(1, 100), (2, 99)])
-def test_a_last_line_is_trained_again_only_if_it_has_grown(
-    cluster, folder, monkeypatch, cut, first
-):
+@pytest.mark.parametrize("cut", [1, 2])
+def test_a_short_log_is_known_though_its_last_line_has_grown(cluster, folder, monkeypatch, cut):
     monkeypatch.setattr("paceline._files.resting.REST_SECONDS", 0.1)
     write_old(folder / "a", lines(0, 100)[:-cut])
     assert len(trained(cluster, "p", folder, 500)) == 100
     write_old(folder / "b", lines(0, 110))
-    assert trained(cluster, "p", folder, 500) == list(range(first, 110))
+    assert trained(cluster, "p", folder, 500) == []
+    assert "b (begins with all" in warnings(cluster)
 
 
 @pytest.mark.parametrize("is_retired", [False, True])
@@ -56,7 +59,9 @@ def test_lines_that_were_set_aside_are_not_skipped(cluster, folder, is_retired):
     if is_retired:
         paceline.retire("p", "log", cluster.job)
     write(folder / "log.1", 0, 120)
-    assert trained(cluster, "p", folder, 500) == list(range(100, 120))
+    assert trained(cluster, "p", folder, 500) == []
+    paceline.admit("p", "log.1", cluster.job)
+    assert trained(cluster, "p", folder, 500) == list(range(120))
 
 
 def test_lines_that_admit_passed_over_are_not_skipped(cluster, folder):
@@ -66,7 +71,9 @@ def test_lines_that_admit_passed_over_are_not_skipped(cluster, folder):
         trained(cluster, "p", folder, 500)
     paceline.admit("p", "log", cluster.job)
     write(folder / "log.1", 100, 300)
-    assert sorted(trained(cluster, "p", folder, 500)) == list(range(100, 400))
+    assert trained(cluster, "p", folder, 500) == list(range(300, 400))
+    paceline.admit("p", "log.1", cluster.job)
+    assert trained(cluster, "p", folder, 500) == list(range(100, 300))
 
 
 def test_admit_takes_all_of_a_short_log_that_has_grown_at_its_path(cluster, folder):

@@ -1,51 +1,69 @@
-"""A pass learns of the deletes that release 0.8.0 saw. See tests/formats/record_deletes.py."""
+"""Passes over Delta tables that 0.8.0 and 0.9.0 began.
+
+See record_deletes.py and record_debts.py in tests/formats.
+"""
 
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
+from deltalake import DeltaTable
 
 import paceline
 
 FORMATS = Path(__file__).parents[1] / "formats"
 sys.path.append(str(FORMATS))
 
+from record_debts import append_day, train_days  # noqa: E402
 from record_deletes import append, clean_log, train_table  # noqa: E402
+
+AWAITS_ROWS = "may lack deleted rows.*skip_through=N.*skip_changes=True"
 
 
 @pytest.fixture
-def job(up, tmp_path, monkeypatch):
-    (folder := tmp_path / "stored").mkdir()
-    monkeypatch.chdir(folder)
-    subprocess.run(["tar", "-xf", FORMATS / "deletes-0.8.0.tar.xz"], check=True)
-    cluster = up(shards=1, replicas=1)
-    paceline.restore("checkpoint", cluster.job)
-    return cluster.job
+def restore(up, tmp_path, monkeypatch):
+    def job_of(archive):
+        (folder := tmp_path / "stored").mkdir()
+        monkeypatch.chdir(folder)
+        subprocess.run(["tar", "-xf", FORMATS / f"{archive}.tar.xz"], check=True)
+        cluster = up(shards=1, replicas=1)
+        paceline.restore("checkpoint", cluster.job)
+        return cluster.job
+
+    return job_of
 
 
-def test_a_backfill_is_set_aside_until_the_deleted_rows_are_back(job):
-    for name, first in ("owed", 0), ("half-refilled", 20), ("compacted", 0):
+def test_a_pass_of_0_8_0_stops_if_its_table_lacks_rows_that_it_trained(restore):
+    job = restore("deletes-0.8.0")
+    assert train_table(job, "owed") == []
+    clean_log("owed")
+    for name in "owed", "half-refilled", "compacted":
         append(name, 140, 150)
-        append(name, first, 40)
-        append(name, -10, 50)  # Its range proves nothing, but no row is owed by then.
-        assert train_table(job, name) == [*range(-10, 50), *range(140, 150)], name
+        with pytest.raises(ValueError, match=AWAITS_ROWS):
+            train_days(job, name, shuffle=7)
+        assert sorted(train_days(job, name, shuffle=7, skip_changes=True)) == list(range(140, 150))
+    append("begun-later", 0, 40)
+    assert train_table(job, "begun-later") == list(range(40))
 
 
-def test_rows_that_are_back_or_were_never_trained_hold_up_no_append(job):
-    for name in "refilled", "begun-later":
-        append(name, 0, 40)
-        assert train_table(job, name) == list(range(40)), name
+def test_a_pass_of_0_9_0_that_awaits_deleted_rows_stops_until_it_is_told(restore):
+    job = restore("debts-0.9.0")
+    for name, backfills in ("thinned", False), ("emptied", True):
+        assert train_days(job, name) == []
+        if backfills:
+            append_day(name, 0)
+        through = DeltaTable(name).version()
+        append_day(name, 2)
+        with pytest.raises(ValueError, match=AWAITS_ROWS):
+            train_days(job, name)
+        assert train_days(job, name, skip_through=through) == list(range(20, 30))
+        append_day(name, 3)
+        assert train_days(job, name) == list(range(30, 40))
+    append_day("refilled", 2)
+    assert train_days(job, "refilled") == list(range(20, 30))
 
 
-def test_the_first_loop_saves_what_it_finds_in_the_log(job):
-    assert train_table(job, "owed") == []
-    clean_log("owed")
-    append("owed", 0, 40)
-    assert train_table(job, "owed") == []
-
-
-def test_a_pass_goes_on_though_the_delete_has_left_the_log(job):
-    clean_log("owed")
-    append("owed", 140, 150)
-    assert train_table(job, "owed") == list(range(140, 150))
+def test_a_version_that_0_9_0_began_keeps_its_order(restore):
+    job = restore("debts-0.9.0")
+    assert train_days(job, "amid") == [10 * day + n for day in (11, 10, 9, 8) for n in range(10)]

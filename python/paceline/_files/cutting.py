@@ -37,6 +37,7 @@ class Cut:
     batch: Any | None = None
     needs_items: bool = True  # It ends only because the items do.
     faults: list[Fault] = field(default_factory=list)
+    misfits: list[str] | None = None  # If it ends early, since these columns change their types.
 
 
 class _Span(Enum):
@@ -57,13 +58,15 @@ class Cutter:
 
     def cut(self, step: Step, skip: int = 0) -> Cut:
         """Of the items that are held and not taken, after `skip` of them."""
+        misfits = None
         for span in _Span:
             cut, slices, file = self._collect(step, skip, span)
             if file is None:
                 break
-            cut.batch = file.join(slices)
+            cut.batch, cut.misfits = file.join(slices), misfits
             if cut.batch is not None:
                 break
+            misfits = file.misfits(slices)
         return cut
 
     def look_ahead(self, step: Step, items: int) -> None:

@@ -16,6 +16,7 @@ from paceline._errors import InvalidArgument
 from paceline._files import stream_log
 from paceline._files.data_file import describe, number_of, stamp_of
 from paceline._files.options import FilePass
+from paceline._files.order import order_of_name
 from paceline._files.partitions import Partition, last_keys, values_in
 from paceline._files.survey import shown
 
@@ -55,6 +56,11 @@ class Found:
     @cached_property
     def shown(self) -> str:
         return shown(self.path)
+
+    @property
+    def place(self) -> Path:
+        """The folder that `folders` are in."""
+        return Path(*self.path.parts[: max(len(self.path.parts) - len(self.folders) - 1, 1)])
 
     @property
     def partition(self) -> Partition:
@@ -252,7 +258,8 @@ def _paths_in(
         depth, matches = len(own), [place]
     else:
         pattern, depth = _pattern(place)
-        matches = sorted(glob.glob(pattern, recursive=True))
+        matches = glob.glob(pattern, recursive=True)
+        matches.sort(key=lambda match: [*map(order_of_name, Path(match).parts)])
     for match in map(Path, matches):
         is_folder = match.is_dir()
         steps = [(match, is_folder), *((each, True) for each in match.parents)]
@@ -293,7 +300,7 @@ def _walk(folder: Path, above: tuple[str, ...], troubles: dict[Path, str]) -> It
     if (real := os.path.realpath(folder)) in above:  # A link that leads back up.
         return
     try:
-        entries = sorted(os.scandir(folder), key=lambda entry: entry.name)
+        entries = sorted(os.scandir(folder), key=lambda entry: order_of_name(entry.name))
     except FileNotFoundError:
         return
     except OSError as error:

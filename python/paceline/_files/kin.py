@@ -17,7 +17,7 @@ from paceline._files.survey import Message, Survey, encode
 from paceline._files.text import OPENING_BYTES
 from paceline._files.unpacking import open_unpacked
 
-_SHORT_AND_TAKEN = 1  # The opening that the job gives such text.
+_SHORT = 0, 1  # The openings of text that is too short for one. See ledger/known_files.h.
 _TELLING_BYTES = 32  # Fewer may well be equal by chance.
 _MOST_STARTS = 8
 _LINES_COMPARED = 256
@@ -34,10 +34,9 @@ class FirstRead:
         source: Message = self.reading["part"]["source"]
         return source
 
-    def details_from(self, skip: int, lines: int = 0) -> str:
-        """Those of text without so many bytes, which have at least so many lines."""
-        details = json.loads(self.source["details"])
-        return json.dumps(details | {"skip": skip, "examples": details["examples"] - lines})
+    def details_from(self, skip: int) -> str:
+        """Those of text without so many bytes."""
+        return json.dumps(json.loads(self.source["details"]) | {"skip": skip})
 
 
 class TextKin:
@@ -48,14 +47,13 @@ class TextKin:
 
     @cached_property
     def _short(self) -> set[bytes]:
-        return self._survey.find_kin([_SHORT_AND_TAKEN]).get(_SHORT_AND_TAKEN, set())
+        return set().union(*self._survey.find_kin(_SHORT).values())
 
     def complete(self, read: FirstRead, pulse: Pulse) -> None:
         with open_unpacked(read.file.path) as file:
             first, rest = file.readline(), file.read(OPENING_BYTES)
-        read.reading["rest"] = {}
         if self._short:
-            self._skip_short_start(read, first, rest)
+            read.reading["rest"] = {"after": self._short_starts(first, rest)}
         origins = self._survey.findings.grown
         if origins and (skip := start_of_growth(read.file.path, origins)):
             read.reading["former"]["grown_details"] = read.details_from(skip)
@@ -66,20 +64,14 @@ class TextKin:
             if hashes and _is_kin_of_wide(read.file.path, rest, hashes, pulse):
                 read.source["opening"] = opening
 
-    def _skip_short_start(self, read: FirstRead, first: bytes, rest: bytes) -> None:
+    def _short_starts(self, first: bytes, rest: bytes) -> list[str]:
+        """The hashes of the short files that it begins with."""
         digest, starts = hashlib.sha256(first), []
         for end in range(1, len(rest)):
             digest.update(rest[end - 1 : end])
             if (start := digest.digest()[:HASH_BYTES]) in self._short and _is_telling(rest[:end]):
-                starts.append((end, start))
-        if not starts:
-            return
-        end = starts[-1][0]
-        if not rest.startswith((b"\n", b"\r"), end):
-            end = rest.rfind(b"\n", 0, end) + 1  # It may have had only a part of its last line.
-        details = read.details_from(len(first) + end, 1 + rest.count(b"\n", 0, end))
-        after = [encode(start) for _, start in starts[-_MOST_STARTS:]]
-        read.reading["rest"] = {"after": after, "details": details}
+                starts.append(encode(start))
+        return starts[-_MOST_STARTS:]
 
 
 def _is_telling(lines: bytes) -> bool:

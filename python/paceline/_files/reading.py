@@ -9,6 +9,7 @@ The details of a Parquet part have the values of all its "folders", the keys of 
 import base64
 import hashlib
 import json
+import os
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
@@ -39,10 +40,10 @@ from paceline._files.former import (
 )
 from paceline._files.kin import FirstRead
 from paceline._files.options import FilePass
-from paceline._files.parquet import Parquet, arrow, footer_of, schema_of
+from paceline._files.parquet import Parquet, arrow, footer_of, names_in, schema_of
 from paceline._files.partitions import Partition, integer_keys, values_in
 from paceline._files.source import Part
-from paceline._files.survey import Message, encode, reading, short
+from paceline._files.survey import Message, encode, reading, short, shown
 from paceline._files.text import Text, summarize_text
 
 # The kind of a pass's files is that of most bytes among so many of the largest.
@@ -105,7 +106,7 @@ class Reader:
             keys["names"] += former_traces(path, rows, pulse)
             former["former"] = keys | former_hashes(path, pulse)
             details["mark"] = mark_of(path)
-        name = f"{short(name)}#{summary.hash.hex()}#1"
+        name = f"{short(shown(path.relative_to(self._top)))}#{summary.hash.hex()}#1"
         hashes = b"".join([summary.hash, *summary.aliases])
         source = {"hash": encode(hashes), "opening": summary.opening, "stamp": file.stamp}
         message = reading(name, file.shown, summary.items, details, **source) | former
@@ -223,6 +224,11 @@ class Reader:
         return parquet
 
     @cached_property
+    def _top(self) -> str:
+        """The folder that has all the given places. A rollback names files by their paths in it."""
+        return os.path.commonpath({each.place for each in self._files})
+
+    @cached_property
     def _keys_below(self) -> set[str]:
         return {key for each in {file.folders for file in self._files} for key in values_in(each)}
 
@@ -231,7 +237,7 @@ class Reader:
         """pyarrow gives a folder's columns in the order of its first file's."""
         for path in sorted((file.path for file in self._files), key=str):
             with suppress(OSError, Unusable):
-                return list(schema_of(footer_of(path)).names)
+                return names_in(footer_of(path))
         return []
 
     def _absent_types(self, parquet: Parquet, details: Message) -> dict[str, Any]:

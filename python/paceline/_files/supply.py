@@ -1,5 +1,6 @@
 """Keeps a pass supplied with its source's parts, and makes a loop wait when it has run dry."""
 
+import math
 import sys
 import threading
 import time
@@ -20,6 +21,9 @@ _SHARE_OF_TIME_TO_LOOK = 0.2  # While it waits. Listing a large folder takes sec
 # A worker keeps its clock for so long, and starts with no less than all the files. So with little
 # data, lockstep's rounds and a pass's size do not depend on how fast it is hashed.
 _SECONDS_TO_HOLD_THE_CLOCK = 2.0
+# A survey outlives the loop's timeout, or one below a commit's time would never let it end.
+_LEAST_SECONDS_FOR_AN_ANSWER = 1.0
+_TO_DECIDE = ". `paceline admit {0} FILE` trains it, and `paceline retire {0} FILE` gives it up"
 
 
 class Member(Protocol):
@@ -99,14 +103,26 @@ class Supply:
             self._survey = earlier
             return
         name, worker = self._options.name, self._worker
-        exchange = partial(worker._survey, name, self._source.fingerprint, self._timeout)
+        timeout = self._timeout
+        if timeout is not None:
+            timeout = max(timeout, _LEAST_SECONDS_FOR_AN_ANSWER)
+        exchange = partial(worker._survey, name, self._source.fingerprint, timeout)
         survey = Survey(_InTurn(exchange), lambda: worker.rolled_back_at, rollback, lost)
         survey.start(self._source.survey)
         # A loop that is left by `break` is only dropped.
         self._survey, self._halt, self._names_read = survey, weakref.finalize(self, survey.halt), 0
 
     def await_items(self, beyond: int = -1, whole_survey: bool = False) -> None:
-        """Until the pass has unsaved items and over `beyond` in all, or no more are coming."""
+        """Until the pass has unsaved items and over `beyond` in all, or no more are coming.
+
+        Raises Unavailable at the loop's timeout, and the survey goes on. A file's rest is no
+        part of that time.
+        """
+        self._await_items(beyond, whole_survey, self._timeout)
+
+    def _await_items(self, beyond: int, whole_survey: bool, timeout: float | None) -> None:
+        patience = math.inf if timeout is None else timeout
+        deadline = time.monotonic() + patience
         late_at, is_paused = time.monotonic() + _SECONDS_TO_HOLD_THE_CLOCK, False
         with ExitStack() as pause:
             while not self._worker.stopped:
@@ -115,24 +131,33 @@ class Supply:
                     beyond = -1
                 survey = self._survey
                 assert survey is not None
-                has_ended = survey.has_ended(_PEEK_SECONDS)
+                has_ended = survey.has_ended(min(_PEEK_SECONDS, deadline - time.monotonic()))
                 self.check()
+                is_overdue = time.monotonic() > deadline
                 is_late = time.monotonic() > late_at
                 findings = survey.peek() if is_late and not has_ended else survey.findings
                 has_items = findings.unsaved > 0 and findings.items > beyond
                 # Parts of an earlier release have no files until the listing has been matched.
-                may_begin = is_late and not whole_survey and not findings.is_upgrading
+                may_begin = (
+                    (is_late or is_overdue) and not whole_survey and not findings.is_upgrading
+                )
                 survey.is_urgent = not has_items
                 if has_items and (has_ended or may_begin or survey.is_full):
                     return
                 if has_ended and not self._source.unfinished:
                     return
+                if is_overdue and not has_ended:
+                    raise Unavailable(
+                        f"pass '{self._options.name}' timed out while its files were being read. "
+                        "The call can be repeated"
+                    )
                 if (is_late or has_ended) and not is_paused:
                     pause.enter_context(self._worker.paused(self._timeout))
                     is_paused = True
                 if has_ended:
                     self._tell_of_wait()
                     self._look_again()
+                    deadline = time.monotonic() + patience
 
     def await_news(self, items: int) -> bool:
         """Waits as long as the pass's `wait` for new files, an `admit` or a rollback."""
@@ -142,7 +167,7 @@ class Supply:
         with self._worker.paused(self._timeout):
             while not self._worker.stopped and time.monotonic() < give_up:
                 self._look_again()
-                self.await_items()
+                self._await_items(beyond=-1, whole_survey=False, timeout=None)
                 if self.has_more_than(items):
                     return True
         return False
@@ -167,7 +192,7 @@ class Supply:
             # What was unusable before this loop is tried again, and may have been mended.
             is_stale = named.is_unusable and named.key in (self._named_before or ())
             if not is_stale and not named.is_retired:
-                self.name_bad(named.path, named.cause)
+                self.name_bad(named.path, named.cause, is_set_aside=not named.is_unusable)
         if (error := survey.error) is None:
             return
         self.close()
@@ -178,9 +203,11 @@ class Supply:
             ) from None
         raise error
 
-    def name_bad(self, file: str, cause: str) -> None:
+    def name_bad(self, file: str, cause: str, is_set_aside: bool = False) -> None:
+        name = self._options.name
         if file not in self.bad:
-            log(f"pass '{self._options.name}' goes on without {file}, which {cause}")
+            advice = _TO_DECIDE.format(name) if is_set_aside else ""
+            log(f"pass '{name}' goes on without {file}, which {cause}{advice}")
         self.bad.setdefault(file, cause)
 
     def close(self) -> None:

@@ -1,38 +1,30 @@
 """Each run fetches the log into a fresh folder, as `cp -p clicks.log $(mktemp -d)` does, and trains
-on that. A log of under 4 KiB that has both grown and moved is taken for a new file: all its old
-lines are trained again at each run, with no warning. With --control each day begins a new log.
+on that. A log of under 4 KiB that had both grown and moved was taken for a new file, so all its old
+lines were trained again with no warning. With --control each day begins a new log.
+
+Promise: docs/data.md (The contract): text that begins as a known file does is set aside
 """
 
-import shutil
-
-import numpy as np
+from short_logs import put, train
 
 import paceline
 
-from verdict import conclude, on_cluster
+import verdict
 
 
-def main(job, scratch, control):
-    log = scratch / "clicks.log"
+def main(job, folder, control):
     for run in range(3):
-        with log.open("w" if control else "a") as file:
-            file.writelines(f"{row},some,fields\n" for row in range(100 * run, 100 * run + 100))
-        (folder := scratch / f"run{run}").mkdir()
-        shutil.copy2(log, folder)
-        with paceline.connect(job) as worker:
-            seen = worker.sparse("seen", dim=1)
-            for step, lines in worker.steps(paceline.FilePass("clicks", folder, batch=64)):
-                rows = [int(line.split(",")[0]) for line in lines]
-                step.push({seen: (rows, np.ones(len(rows)))})
-        # Its inode stays in use, since the next copy could otherwise get it by luck.
-        (folder / log.name).rename(scratch / f"done{run}")
-
-    counts = paceline.observe(job).read({"seen": np.arange(300)})["seen"].ravel()
-    print("expected: each of the 300 lines is trained once")
-    print(f"seen: {(counts == 0).sum()} never trained, {(counts > 1).sum()} more than once")
-    print(f"warnings in status: {paceline.status(job)['warnings']}")
-    return bool((counts != 1).any())
+        rows = range(100 * run if control else 0, 100 * run + 100)
+        (place := folder / f"run{run}").mkdir()
+        put(place / "clicks.log", rows)
+        try:
+            if train(job, place) != list(range(100 * run, 100 * run + 100)):
+                return True
+        except paceline.InvalidArgument as error:
+            print("refused:", error)
+            if control or not run or "begins with all of a file" not in str(error):
+                return True
+    return False
 
 
-if __name__ == "__main__":
-    conclude(on_cluster, main)
+verdict.conclude(verdict.on_patient_cluster, main)

@@ -1,17 +1,16 @@
 """A Delta partition is emptied by two DELETE commits, and the same rows are written back in two
-appends. The second append is trained again, with no warning.
+appends. The second append was trained again, with no warning.
 
 The control deletes in one commit.
 With --between, some rows come back between the deletes.
-Promise: docs/data-sources.md: after a delete, writes are set aside until they have brought as many
-  rows as were deleted
+Promise: docs/data-sources.md (Delta tables): a delete stops the pass until an option is given
 """
-# Open: rows are trained twice.
 # Variants: --between
 
 import sys
 
 import pyarrow as pa
+from backfills import trains_a_backfill
 from deltalake import DeltaTable, write_deltalake
 
 import paceline
@@ -47,10 +46,7 @@ def main(job, scratch, control):
         write([0, 2])
     else:
         write()
-    train()
-    counts = paceline.observe(job).read({"seen": range(10 * len(HOURS))})["seen"].ravel().tolist()
-    print("times trained:", counts)
-    return set(counts) != {1}
+    return trains_a_backfill(job, "clicks", table)
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

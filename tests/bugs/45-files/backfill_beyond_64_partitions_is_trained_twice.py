@@ -1,18 +1,13 @@
 """One hour is deleted from each of 66 days of a Delta table. The first day's backfill also has late
-rows. The second day's is then trained again, and is not named.
+rows. The second day's was then trained again, and was not named.
 
 With --control there are 64 days.
-Kind: wrong answer (rows are trained twice)
-Needs: plain use
-Promise: docs/data-sources.md: "If a commit deletes only some of a partition's rows, appends to it
-  are set aside"
-Cause: in Thinned (python/paceline/_files/delta_deletes.py), all but the latest 64 partitions share
-  one count, so rows that are written to one pay off what is owed to another.
+Promise: docs/data-sources.md (Delta tables): a delete stops the pass until an option is given
 """
 
-# Open: wrong answer.
 import numpy as np
 import pyarrow as pa
+from backfills import trains_a_backfill
 from deltalake import DeltaTable, write_deltalake
 
 import paceline
@@ -39,9 +34,7 @@ def main(job, scratch, control):
     DeltaTable(scratch).delete("hour = 1")
     append(id=[1, 1000], day=[0, 0], hour=[1, 1])
     append(id=[3], day=[1], hour=[1])
-    twice = np.flatnonzero(train(job, scratch) > 1).tolist()
-    print("rows that were trained twice:", twice)
-    return twice
+    return trains_a_backfill(job, "clicks", scratch)
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

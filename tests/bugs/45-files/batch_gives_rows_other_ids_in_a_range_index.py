@@ -1,13 +1,12 @@
 """pandas keeps an index of consecutive ids only in the file's note, as a range. A batch's
-to_pandas() numbers its rows 0, 1, 2... in their place, with no error.
+to_pandas() numbered its rows 0, 1, 2... in their place, with no error.
 pd.read_parquet() gives the right ids.
 
-The control writes with index=True, which stores the ids as a column. 0.8.0 has it too.
+The control writes with index=True, which stores the ids as a column.
 Kind: wrong answer
 Promise: docs/data-sources.md#files: files are joined without changing a value
 Cause: a range cannot describe rows that are shuffled, cut and joined.
 """
-# Open: only a column can hold those ids, and it would change the batches of other scripts.
 
 import pandas as pd
 

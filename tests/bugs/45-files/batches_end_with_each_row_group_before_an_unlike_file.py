@@ -1,10 +1,10 @@
 """Before a file whose types do not fit, batches end with each row group, and not with the file.
 
-Two files of 1,000 rows, in row groups of 10, have unlike time zones. With batch=256 and drop_last,
-the first file's last 232 rows come as 24 batches of 10 rows or fewer. In the control each file is
+Two files of 1,000 rows, in row groups of 10, have unlike time zones. With batch=256,
+the first file's last 232 rows came as 24 batches of 10 rows or fewer. In the control each file is
 one row group, and they come as one.
 
-Kind: wrong answer, mild: a run of tiny steps (new for zones, and with drop_last)
+Kind: wrong answer, mild: a run of tiny steps
 Needs: plain use
 Promise: docs/data-sources.md (Files): "Beyond that, a batch ends with its file"
 Cause: with `one_file`, Cutter._collect (python/paceline/_files/cutting.py) stops at the second
@@ -28,11 +28,11 @@ def main(job, folder, control):
     sizes = []
     with paceline.connect(job) as worker:
         total = worker.dense("total", 1)
-        for step, batch in worker.steps(paceline.FilePass("p", folder, 256, drop_last=True)):
+        for step, batch in worker.steps(paceline.FilePass("p", folder, 256)):
             sizes.append(len(batch))
             step.push({total: [len(batch)]})
     print(sizes)
-    return sum(size < 256 for size in sizes) > 1
+    return sum(size < 256 for size in sizes[:-1]) > 1
 
 
 verdict.conclude(verdict.on_cluster, main)

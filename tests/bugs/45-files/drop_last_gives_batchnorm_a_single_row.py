@@ -1,16 +1,11 @@
-"""With drop_last=True, a model with BatchNorm fails on a batch of one row, at each launch.
+"""With drop_last=True, a model with BatchNorm failed on a batch of one row, at each launch.
 
-Two files of 129 rows have a time that the script does not use, in US/Eastern and America/New_York,
-which are one zone. With --zones they are in UTC and Europe/Berlin. With --control the names match.
+Two files of 129 rows have a time that the script does not use, in US/Eastern and America/New_York.
+With --zones they are in UTC and Europe/Berlin. The loop names that column, and goes on once
+columns= leaves it out. With --control the zones match.
 
-Kind: needless error
-Needs: plain use
-Promise: 0.8.0's docs/data.md: drop_last "skips the examples that do not fill a batch".
-  docs/data-sources.md: types may differ if no hour changes.
-Cause: _zone_of (python/paceline/_files/parquet.py) compares names and not hours, and
-  FileFeed._hands_out now gives the short batch.
+Promise: docs/data-sources.md (Files)
 """
-# Open: needless error.
 
 # Variants: --zones
 import sys
@@ -18,7 +13,6 @@ import sys
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-import torch
 
 import paceline
 
@@ -33,18 +27,19 @@ def main(job, folder, control):
         at = pa.array([10**15] * 129, pa.timestamp("us", zone))
         table = pa.table({"x": np.arange(129.0) + 1000 * number, "at": at})
         pq.write_table(table, folder / f"{number}.parquet")
-    norm = torch.nn.BatchNorm1d(1)
-    for launch in range(2):
+    sizes = []
+    for columns in None, ["x"]:
         try:
             with paceline.connect(job) as worker:
-                total = worker.dense("total", 1)
-                for step, batch in worker.steps(paceline.FilePass("p", folder, 64, drop_last=True)):
-                    rows = torch.tensor(batch["x"].to_pylist())[:, None]
-                    step.push({total: [norm(rows).square().mean().item()]})
-            return False
-        except ValueError as error:
-            print(f"launch {launch}: {error}")
-    return True
+                files = paceline.FilePass("p", folder, 64, columns=columns, drop_last=True)
+                for _, batch in worker.steps(files):
+                    sizes.append(len(batch))
+        except paceline.InvalidArgument as error:
+            print("refused:", error)
+            if control or columns or "column 'at'" not in str(error):
+                return True
+    print("the batches had", sizes)
+    return sizes != [64] * 4
 
 
 verdict.conclude(verdict.on_cluster, main)

@@ -1,15 +1,9 @@
-"""A backfill of a Delta table, which deletes one hour and appends it again, is trained a second
-time, and the append is not named.
+"""A backfill of a Delta table, which deletes one hour and appends it again, was trained a second
+time, and the append was not named.
 
 With --overwrite the table is rewritten in chunks: an overwrite and then appends. With --control the
-hour is a partition of its own, and the append is set aside.
-Kind: wrong answer (rows are trained twice)
-Needs: plain use
-Promise: docs/data.md (The contract) sends data whose old rows come in new files to a Delta table,
-  and says of every pass that "each is trained once". docs/data-sources.md states the limit: "Any
-  other append must hold only new rows."
-Cause: python/paceline/_files/delta_deletes.py:Deletes.after_commit notes a debt only for a
-  partition that is left with no rows.
+hour is a partition of its own.
+Promise: docs/data-sources.md (Delta tables): a delete stops the pass until an option is given
 """
 # Variants: --overwrite
 
@@ -17,6 +11,7 @@ import sys
 
 import numpy as np
 import pyarrow as pa
+from backfills import trains_a_backfill
 from deltalake import DeltaTable, write_deltalake
 
 import paceline
@@ -43,9 +38,7 @@ def main(job, scratch, control):
     else:
         DeltaTable(scratch).delete("hour = 2")
         write_deltalake(scratch, rows[600:], mode="append")
-    twice = int((train() > 1).sum())
-    print(f"{twice} of 900 rows were trained twice")
-    return twice > 0
+    return trains_a_backfill(job, "clicks", scratch)
 
 
 verdict.conclude(verdict.on_cluster, main)

@@ -1,11 +1,9 @@
 """A Delta table keeps its last two days: each day appends new rows and deletes the oldest day.
-One day it is emptied and reloaded. From then on no new day is trained, for as many days as
-retention has ever deleted, though the log's ranges prove all of them new.
+One day it is emptied and reloaded. From then on no new day was trained, for as many days as
+retention had ever deleted. The pass skips changes, and skips through the reload.
 The control has no reload.
 
-Promise: docs/data-sources.md (Delta tables): writes to an emptied table are set aside until they
-  have brought as many rows as *that commit* deleted, and after a partial delete only appends whose
-  ranges may hold the deleted rows.
+Promise: docs/data-sources.md (Delta tables): with skip_changes=True every append is trained
 """
 
 import pyarrow as pa
@@ -19,9 +17,11 @@ import verdict
 def main(job, scratch, control):
     table = scratch / "clicks"
 
-    def train():
+    def train(**options):
         with paceline.connect(job) as worker:
-            loop = worker.steps(paceline.TablePass("clicks", table, 64))
+            loop = worker.steps(
+                paceline.TablePass("clicks", table, 64, skip_changes=True, **options)
+            )
             return sorted({day for _, batch in loop for day in batch["day"].to_pylist()})
 
     def live(day):
@@ -35,6 +35,7 @@ def main(job, scratch, control):
         kept = DeltaTable(table).to_pyarrow_table()
         DeltaTable(table).delete()
         write_deltalake(table, kept, mode="append")
+        verdict.need(not train(skip_through=DeltaTable(table).version()), "the reload is skipped")
     trained = [it for day in range(10, 20) for it in live(day)]
     print("expected: days 10 to 19\nseen:", trained)
     return trained != list(range(10, 20))

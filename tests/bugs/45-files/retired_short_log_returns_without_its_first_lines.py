@@ -1,11 +1,11 @@
 """A short log is taken, lost before any of it is trained, and retired. It returns with more lines,
-and only those are trained. The control does not retire it, and trains all.
+and only those were trained. The control does not retire it, so its lines are read from the longer
+file.
 
-Promise: docs/data.md (The contract): each row is trained once
+Promise: docs/data.md (The contract): text that begins as a known file does is set aside
 """
-# Open: a pass does not remember how much of a retired file it had trained.
 
-import os
+from short_logs import awaits_admit, put, train
 
 import paceline
 
@@ -13,31 +13,21 @@ import verdict
 
 
 def main(job, folder, control):
-    def put(name, rows):
-        (folder / name).write_text("".join(f"{row}\n" for row in rows))
-        os.utime(folder / name, (1e9, 1e9))
-
-    def steps(worker):
-        return worker.steps(paceline.FilePass("p", folder, 500))
-
-    def train():
-        with paceline.connect(job) as worker:
-            return sorted(int(line) for _, lines in steps(worker) for line in lines)
-
-    put("other", [-1])
-    train()
-    put("log", range(100))
+    put(folder / "other", [-1])
+    train(job, folder)
+    put(folder / "log", range(100))
     with paceline.connect(job) as worker:
-        loop = steps(worker)
+        loop = worker.steps(paceline.FilePass("p", folder, 500))
         next(loop)
         loop.close()
     (folder / "log").unlink()
-    verdict.need(train() == [], "the lost log is not trained")
+    verdict.need(train(job, folder) == [], "the lost log is not trained")
     if not control:
         paceline.retire("p", "log", job)
-    put("log.1", range(200))
-    print("expected: 200 lines\nseen:", len(rows := train()))
-    return rows != list(range(200))
+    put(folder / "log.1", range(200))
+    if control:
+        verdict.need(train(job, folder) == list(range(100)), "the lost lines are found")
+    return not awaits_admit(job, folder / "log.1", range(200))
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

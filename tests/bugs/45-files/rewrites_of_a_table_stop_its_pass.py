@@ -8,7 +8,7 @@ mention `retire`. With --control the overwrite has 4,500.
 
 Kind: crash
 Needs: plain use (a large table, or a long life, with nobody retiring what is set aside)
-Promise: D37 (docs/data-sources.md): such a commit is named and its files are set aside. D15
+Promise: D37 (docs/data-sources.md): skip_changes=True passes over such a commit. D15
   (docs/data.md): "A bad file never stops the others." D25: "A job remembers about 350,000 paths of
   one pass."
 Cause: Judge::TakeLogged (src/core/protocol/ledger/file_rules.cc) keeps a whole Part for each
@@ -34,7 +34,10 @@ def main(job, scratch, control):
         with paceline.connect(job) as worker, contextlib.redirect_stderr(io.StringIO()):
             try:
                 return sum(
-                    len(b) for _, b in worker.steps(paceline.TablePass("clicks", scratch, 64))
+                    len(b)
+                    for _, b in worker.steps(
+                        paceline.TablePass("clicks", scratch, 64, skip_changes=True)
+                    )
                 )
             except paceline.InvalidArgument as error:
                 print("raised:", error)

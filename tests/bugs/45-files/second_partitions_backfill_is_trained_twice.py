@@ -1,18 +1,13 @@
 """One hour is deleted from each of two days of a Delta table, and each day is backfilled by an
-append. The first backfill also has late rows, so the second is trained again, and is not named.
+append. The first backfill also has late rows, so the second was trained again, and not named.
 
-With --control the first backfill has no late rows, and both are set aside.
-Kind: wrong answer (rows are trained twice)
-Needs: plain use
-Promise: docs/data-sources.md: "If a commit deletes only some of a partition's rows, appends to it
-  are set aside in the same way", which is "until they have brought as many rows as that commit
-  deleted".
-Cause: Thinned (python/paceline/_files/delta_deletes.py) has one count for all partitions, so rows
-  that are written to one pay off what is owed to another.
+With --control the first backfill has no late rows.
+Promise: docs/data-sources.md (Delta tables): a delete stops the pass until an option is given
 """
 
 import numpy as np
 import pyarrow as pa
+from backfills import trains_a_backfill
 from deltalake import DeltaTable, write_deltalake
 
 import paceline
@@ -40,9 +35,7 @@ def main(job, scratch, control):
     late = [] if control else [rows(range(400, 500), day=0, hour=1)]
     write_deltalake(scratch, pa.concat_tables([hours[1], *late]), mode="append")
     write_deltalake(scratch, hours[3], mode="append")
-    twice = int((train(job, scratch, 400) > 1).sum())
-    print(f"{twice} of 400 rows were trained twice")
-    return twice > 0
+    return trains_a_backfill(job, "clicks", scratch)
 
 
 verdict.conclude(verdict.on_cluster, main)

@@ -7,8 +7,8 @@ this release trains the backfill. In the control, the pass is as it is now from 
 
 Kind: wrong answer (rows are trained twice)
 Needs: an upgrade from 0.8.0, or a columns= that is added later
-Promise: docs/data.md, rule 1: "unless `columns=` leaves that key out". docs/data-sources.md: "If a
-  commit deletes only some of a partition's rows, appends to it are set aside"
+Promise: docs/data.md, rule 1: "unless `columns=` leaves that key out". docs/data-sources.md: a
+  delete stops the pass until an option is given
 """
 
 # Variants: --delta
@@ -18,6 +18,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from backfills import trains_a_backfill
 from deltalake import DeltaTable
 
 import paceline
@@ -39,9 +40,8 @@ def backfill(job, control):
     else:
         subprocess.run(["tar", "-xf", FORMATS / "deletes-0.8.0.tar.xz"], check=True)
         paceline.restore("checkpoint", job)
-    verdict.need(not train_table(job, "owed"), "a delete brings no rows")
     append("owed", 0, 40)
-    return len(train_table(job, "owed"))
+    return trains_a_backfill(job, "owed", "owed", shuffle=7)
 
 
 def move(job, control):
@@ -60,7 +60,7 @@ def move(job, control):
 def main(job, folder, control):
     os.chdir(folder)
     again = (backfill if "--delta" in sys.argv else move)(job, control)
-    print(f"{again} rows were trained again")
+    print("trained again:", again)
     return again
 
 

@@ -1,10 +1,9 @@
 """Rows are appended to a Delta table, compacted with trained ones and vacuumed before the next
-loop. The table has them, but the pass only names their first file as gone. The control has no
-vacuum.
+loop. The table has them, but the pass only named their first file as gone. Each loop now trains all
+else and then raises, until the file is retired. The control has no vacuum.
 
-Promise: docs/data-sources.md (Delta tables): the pass trains each commit that only adds files
+Promise: docs/data-sources.md (Delta tables)
 """
-# Open: lost data, with a warning.
 
 import pyarrow as pa
 from deltalake import DeltaTable, write_deltalake
@@ -15,18 +14,30 @@ import verdict
 
 
 def main(job, table, control):
+    trained = []
+
     def train():
-        with paceline.connect(job) as worker:
-            loop = worker.steps(paceline.TablePass("clicks", table, 8))
-            return sorted(id for _, batch in loop for id in batch["id"].to_pylist())
+        """Returns its error."""
+        try:
+            with paceline.connect(job) as worker:
+                for _, batch in worker.steps(paceline.TablePass("clicks", table, 8)):
+                    trained.extend(batch["id"].to_pylist())
+        except paceline.InvalidArgument as error:
+            print("refused:", error)
+            return str(error)
+        return ""
 
     write_deltalake(table, pa.table({"id": range(10)}))
     train()
     write_deltalake(table, pa.table({"id": range(10, 20)}), mode="append")
     DeltaTable(table).optimize.compact()
     DeltaTable(table).vacuum(0, dry_run=control, enforce_retention_duration=False)
-    print("the second loop trained", trained := train())
-    return trained != list(range(10, 20))
+    write_deltalake(table, pa.table({"id": range(20, 30)}), mode="append")
+    if not control:
+        if not all("vacuumed" in train() for _ in range(2)):
+            return True
+        paceline.retire("clicks", job=job)
+    return train() or sorted(trained) != [*range(20 if control else 10), *range(20, 30)]
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

@@ -1,15 +1,13 @@
-"""A loop over a FilePass with a timeout of milliseconds blocks for up to 4 s, on a healthy job.
+"""A loop over a FilePass with a timeout of milliseconds blocked for up to 4 s, on a healthy job.
 
-A repeat starts the survey afresh, so with a timeout below a commit's time it never begins.
+A repeat started the survey afresh, so with a timeout below a commit's time it never began.
 With --control the timeout is 2 s.
 
 Kind: stall
 Promise: P5, and docs/python.md: Unavailable once "a timeout= passed", "and the call can be
   repeated".
-Cause: a claim of files that timed out may land. The next survey waits for it as for another
-  worker's (_SECONDS_TO_DOUBT_A_CLAIM in folder.py), and Supply.await_items has no deadline.
+Cause: a claim of files that timed out may land, and the next survey waited for it.
 """
-# Open: stall.
 
 import os
 import time
@@ -29,7 +27,7 @@ def main(job, folder, control):
         table = worker.dense("w", 1)
         for n, limit in enumerate([2] if control else [0.003, 0.002, 0.001, 0.0005, 0.0002] * 3):
             loop = worker.steps(paceline.FilePass(f"e{n}", files, 4), timeout=limit)
-            end, longest, step = time.monotonic() + 6, 0, None
+            end, longest, step = time.monotonic() + 30, 0, None
             while step is None and time.monotonic() < end and longest < limit + 2:
                 began = time.monotonic()
                 try:
@@ -40,7 +38,7 @@ def main(job, folder, control):
                 longest = max(longest, time.monotonic() - began)
             loop.close()
             print(f"timeout {limit}: the longest call took {longest:.2f} s")
-            if longest >= limit + 2:
+            if longest >= limit + 2 or step is None:
                 return True
     return False
 

@@ -133,12 +133,16 @@ class Judge {
       return Name(pb::NamedFile::SET_ASIDE, reading, kKnownOpening);
     if (record_.has_former_keys() && FitsStrongTrace(pass_, reading.former()))
       return Name(pb::NamedFile::SET_ASIDE, reading, kLooksFormer);
+    // Only in logs from before rules 11 does a reading also say where its new lines begin.
+    if (!reading.rest().after().empty() && reading.rest().details().empty())
+      return Name(pb::NamedFile::SET_ASIDE, reading, kContinues);
     if (MustHold(reading))
       return Add(pb::NamedFile::SET_ASIDE, reading, kMayBeFormer).set_version(kHeld);
     if (reading.has_rest()) known.NoteTakenText(file);
     reading.rest().after().empty() ? Append(reading.part()) : AppendRest(reading);
   }
 
+  // Serves only logs from before rules 11.
   void AppendRest(const pb::Reading& reading) {
     pb::Part part = reading.part();
     part.mutable_source()->set_details(reading.rest().details());

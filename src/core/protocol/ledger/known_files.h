@@ -2,7 +2,7 @@
 // path and a hash: a hash of the path, the stamp, the two halves of the hash, and the opening.
 // A file may have aliases: the hashes that it would have if the pass were given a folder further
 // up. Each has an entry too, with half the alias in place of the path, and with no stamp.
-// Text that is too short for an opening has 1 in its place, if the pass took it unasked.
+// Text that is too short for an opening has 0 or 1 in its place.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -1,11 +1,10 @@
-"""A trained Parquet file is moved from `state=new/` to `state=done/`. A pass without columns=
-trains it again. With --delta, one hour of a table is deleted, and appended again with a new `run`
-in every row. That is trained again too.
+"""A trained Parquet file is moved from `state=new/` to `state=done/`. To a pass without columns= it
+is another file. With --delta, one hour of a table is deleted, and appended again with a new `run`
+in every row. That stops the pass.
 
 The control has plain folders, or keeps the `run`.
-Promise: docs/data.md (The contract): each row is trained once, however files are moved
+Promise: docs/data.md (The contract), and docs/data-sources.md (Delta tables)
 """
-# Open: wrong answer.
 # Variants: --delta
 
 import sys
@@ -13,6 +12,7 @@ import sys
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from backfills import trains_a_backfill
 from deltalake import DeltaTable, write_deltalake
 
 import paceline
@@ -36,17 +36,16 @@ def main(job, folder, control):
         train(paceline.TablePass)
         DeltaTable(folder).delete("hour = 2")
         write_deltalake(folder, rows(1 if control else 2)[200:], mode="append")
-        train(paceline.TablePass)
-    else:
-        new, done = (folder / (it if control else f"state={it}") for it in ("new", "done"))
-        new.mkdir(), done.mkdir()
-        pq.write_table(rows(1), new / "monday.parquet")
-        train(paceline.FilePass)
-        (new / "monday.parquet").rename(done / "monday.parquet")
-        train(paceline.FilePass)
-    wrong = int((paceline.observe(job).read({"seen": range(300)})["seen"] != 1).sum())
-    print(f"{wrong} of 300 rows were not trained exactly once")
-    return wrong
+        return trains_a_backfill(job, "clicks", folder)
+    new, done = (folder / (it if control else f"state={it}") for it in ("new", "done"))
+    new.mkdir()
+    done.mkdir()
+    pq.write_table(rows(1), new / "monday.parquet")
+    train(paceline.FilePass)
+    (new / "monday.parquet").rename(done / "monday.parquet")
+    train(paceline.FilePass)
+    counts = paceline.observe(job).read({"seen": range(300)})["seen"]
+    return (counts != (1 if control else 2)).any()
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

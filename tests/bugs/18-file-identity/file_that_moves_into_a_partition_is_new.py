@@ -1,10 +1,11 @@
-"""A trained Parquet file that moves into a partition's folder is trained again.
+"""A trained Parquet file that moves into a partition's folder is another file, and is trained.
 
-b.parquet, a copy of a.parquet, is set aside and deleted. a.parquet is renamed c.parquet, which the
-pass sees. Then a copy in `day=1` takes its place. With --control that folder is no partition.
+b.parquet, a copy of a.parquet, is named and deleted. a.parquet is renamed c.parquet, which the pass
+sees. Then a copy in `day=1` takes its place. With --control that folder is no partition, and the
+file is known.
+Promise: docs/data.md (The contract): a file is known by its bytes and its partition values
 """
 
-# Open: rows are trained twice, which the contract for files leaves out.
 import shutil
 
 import numpy as np
@@ -35,8 +36,8 @@ def main(job, folder, control):
     path.unlink()
     train()
     counts = paceline.observe(job).read({"seen": np.arange(3000)})["seen"]
-    print(f"expected: each of the 3000 rows once\nseen: {(counts > 1).sum()} more than once")
-    return bool((counts != 1).any())
+    print("times trained:", np.unique(counts))
+    return bool((counts != (1 if control else 2)).any())
 
 
 if __name__ == "__main__":

@@ -1,17 +1,18 @@
-"""Parquet is trained with no columns=, which leaves the record that 0.8.0 left with any. It moves
-from state=new/ to state=done/ before a loop with columns=["id"] has seen it, and is trained again.
+"""Parquet is trained with no columns=. It moves from state=new/ to state=done/ before a loop with
+columns=["id"] has seen it, so it is another file. In the control such a loop comes before the move.
 
 With --delta, a delete that 0.8.0 saw has left the log before the first loop of this release, which
-trains the backfill. In the control, a loop comes before the move, or before the log is cleaned.
-Promise: docs/data.md (The contract): each row is trained once, however files are moved
+stops before the backfill. In the control, a loop comes before the log is cleaned.
+Promise: docs/data-sources.md (Files, and Delta tables)
 """
-# Open: wrong answer.
 # Variants: --delta
 
 import os
 import subprocess
 import sys
 from pathlib import Path
+
+from backfills import trains_a_backfill
 
 import paceline
 
@@ -31,7 +32,7 @@ def backfill(job, control):
         train_table(job, "owed")
     clean_log("owed")
     append("owed", 0, 40)
-    return len(train_table(job, "owed"))
+    return trains_a_backfill(job, "owed", "owed", shuffle=7)
 
 
 def move(job, control):
@@ -45,14 +46,12 @@ def move(job, control):
     if control:
         train(["id"])
     os.rename("clicks/state=new", "clicks/state=done")
-    return train(["id"])
+    return train(["id"]) != (0 if control else 100)
 
 
 def main(job, folder, control):
     os.chdir(folder)
-    again = (backfill if "--delta" in sys.argv else move)(job, control)
-    print(f"{again} rows were trained again")
-    return again
+    return (backfill if "--delta" in sys.argv else move)(job, control)
 
 
 verdict.conclude(verdict.on_patient_cluster, main)
