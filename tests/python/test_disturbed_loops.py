@@ -65,12 +65,11 @@ class Fresh(collections.abc.Sequence):
         return torch.arange(ITEMS).split(BATCH)[at]
 
 
-def accumulating(model, optimizer, point, batches):
-    for index, ids in enumerate(optimizer.steps(batches, accumulate=EVERY)):
+def accumulating(model, optimizer, point, batches, **options):
+    for ids in optimizer.steps(batches, accumulate=EVERY, **options):
         backward(model, ids, point)
-        if index % EVERY == EVERY - 1:
-            optimizer.step()
-            optimizer.zero_grad()
+        optimizer.step()
+        optimizer.zero_grad()
 
 
 def accumulating_over_a_pass(model, optimizer, point, _):
@@ -87,11 +86,10 @@ def accumulating_over_two_loaders(model, optimizer, point, _):
 
 
 def scaling_over_a_pass(model, optimizer, point, scaler):
-    for index, ids in enumerate(optimizer.steps(a_pass(), accumulate=EVERY)):
+    for ids in optimizer.steps(a_pass(), accumulate=EVERY):
         backward(model, ids, point, scaler.scale)
-        if index % EVERY == EVERY - 1:
-            scaler.step(optimizer)
-            scaler.update()
+        scaler.step(optimizer)
+        scaler.update()
 
 
 def breaking_out_of_a_pass(model, optimizer, point, _):
@@ -103,17 +101,28 @@ def breaking_out_of_a_pass(model, optimizer, point, _):
             if next(count) % 4 == 0:
                 break
         else:
-            return optimizer.step()
+            return
         point()
 
 
-def accumulating_with_cursors(model, optimizer, point, _):
-    first = int(optimizer.worker.cursor or 0)
+class Stateful:
+    first = 0
+
+    def __iter__(self):
+        for ids in batches_from(self.first):
+            self.first += len(ids)
+            yield ids
+
+    def state_dict(self):
+        return {"first": self.first}
+
+    def load_state_dict(self, state):
+        self.first = state["first"]
+
+
+def accumulating_over_a_stateful_source(model, optimizer, point, _):
     point()
-    for ids in optimizer.steps(batches_from(first), accumulate=EVERY):
-        end = int(ids[-1]) + 1
-        backward(model, ids, point)
-        optimizer.step(cursor=b"%d" % end)
+    accumulating(model, optimizer, point, Stateful(), name="items")
 
 
 class Run:
@@ -157,7 +166,7 @@ STORIES = [
             accumulating_over_a_pass,
             scaling_over_a_pass,
             breaking_out_of_a_pass,
-            accumulating_with_cursors,
+            accumulating_over_a_stateful_source,
         ],
         ["kill", "drop", "rollback"],
     ),
@@ -219,6 +228,7 @@ def test_a_batch_whose_read_failed_in_an_accumulation_comes_again(worker, source
     model, optimizer = connected(worker)
     batches = iter(optimizer.steps(source(), accumulate=EVERY))
     model(next(batches)).backward()
+    optimizer.step()
     second = next(batches)
     with pytest.raises(paceline.InvalidArgument), worker.paused():
         model(second)

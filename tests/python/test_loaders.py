@@ -1,5 +1,6 @@
 """A pass that prefetches rows, and feeds a DataLoader."""
 
+import itertools
 import os
 from concurrent.futures import ThreadPoolExecutor
 
@@ -7,6 +8,7 @@ import numpy as np
 import pytest
 import torch
 from numpy.testing import assert_array_equal
+from test_passes import skip_all
 from torch.utils.data import DataLoader, Dataset, TensorDataset
 
 import paceline
@@ -48,7 +50,7 @@ def test_a_loaders_workers_load_each_batch_once_and_ahead_of_its_step(up, tmp_pa
             step.ticket.wait()
             lead.append(len(set(data.loaded()) - {0, *trained}))
         unloaded = paceline.Pass("q", 403, 4, shuffle=1)
-        assert trained == [item for _, items in worker.steps(unloaded) for item in items]
+        assert trained == [item for items in skip_all(worker.steps(unloaded)) for item in items]
     assert sorted(item for item in data.loaded() if item) == list(range(1, 403))
     assert max(lead) > 8
     assert_array_equal(cluster.observe("seen", range(403)), np.ones((403, 1)))
@@ -78,11 +80,11 @@ def test_a_batch_that_fails_to_load_is_not_lost(up, tmp_path):
     loader = DataLoader(Numbers(tmp_path / "log", broken=5), batch_sampler=paceline.Pass("p", 9, 2))
     with up().connect("w") as worker:
         loop = worker.steps(loader)
-        trained = [next(loop)[1][0], next(loop)[1][0]]
+        trained = skip_all(itertools.islice(loop, 2))
         with pytest.raises(OSError, match="bad disk"):
             next(loop)
-        trained += [items for _, (items, _) in loop]
-    assert torch.cat(trained).tolist() == list(range(9))
+        trained += skip_all(loop)
+    assert torch.cat([items for items, _ in trained]).tolist() == list(range(9))
 
 
 def test_a_pass_can_index_a_dataset_with_whole_batches_but_only_through_steps(up):
@@ -92,7 +94,7 @@ def test_a_pass_can_index_a_dataset_with_whole_batches_but_only_through_steps(up
             with pytest.raises(ValueError, match="batch_sampler"):
                 list(misuse)
         loop = worker.steps(DataLoader(data, sampler=shared, batch_size=None))
-        assert [len(batch) for _, (batch,) in loop] == [4, 4, 2]
+        assert [len(batch) for (batch,) in skip_all(loop)] == [4, 4, 2]
 
 
 @pytest.mark.parametrize("micro_batches", [None, 2])

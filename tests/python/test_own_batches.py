@@ -10,6 +10,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import torch
+from test_passes import skip_all
 
 import paceline
 from paceline._spare import Spares, differs
@@ -53,6 +54,9 @@ class Reader:
         self.place += 1
         return self.place - 1
 
+    def seek(self, place):
+        self.place = place
+
     def state_dict(self):
         return b"%d" % self.place
 
@@ -80,75 +84,92 @@ def test_a_reader_that_is_put_at_the_cursor_gets_no_batch_twice(cluster, worker)
     reader = Reader(6)
     for end in (3, None):
         reader.place = int(worker.cursor or 0)
-        for step, key in worker.steps(reader):
+        for step, key in worker.steps(itertools.chain(reader)):
             if key == end:
                 break
             train(step, key, cursor=reader.state_dict()).wait()
     assert counts(cluster, 6) == [1] * 6
 
 
-@pytest.mark.parametrize("has_file", [False, True])
-def test_a_look_at_the_cursor_loses_no_batch_in_silence(cluster, worker, has_file):
-    reader = Reader(4)
-    reader.file = sys.stdin if has_file else None
-    next(worker.steps(reader))
-    assert worker.cursor is None
-    if has_file:
-        with pytest.raises(paceline.StepDropped, match="chain"):
-            worker.steps(reader)
-    else:
-        assert [key for _, key in worker.steps(reader)] == [0, 1, 2, 3]
+
+
+
+
+
+
+
+
 
 
 @pytest.mark.parametrize("moves", [False, True])
-@pytest.mark.parametrize("mode", ["r", "rb"])
-def test_a_file_gives_each_line_once_if_it_is_put_back_or_not(worker, tmp_path, mode, moves):
+@pytest.mark.parametrize("kind", ["reader", "r", "rb"])
+def test_a_source_that_may_have_been_put_at_the_cursor_is_refused(worker, tmp_path, kind, moves):
     (path := tmp_path / "keys").write_text("0\n1\n2\n")
-    with path.open(mode) as file:
-        next(worker.steps(file))
+    with contextlib.nullcontext(Reader(3)) if kind == "reader" else path.open(kind) as source:
+        next(worker.steps(source))
         assert worker.cursor is None
         if moves:
-            file.seek(0)
-        assert [int(line) for _, line in worker.steps(file)] == [0, 1, 2]
-
-
-class Partitions(Reader):
-    def __init__(self, offsets):
-        self.offsets, self.end = offsets, 3
-
-    place = property(lambda it: it.offsets[0], lambda it, to: it.offsets.__setitem__(0, to))
+            source.seek(0)
+        with pytest.raises(paceline.StepDropped, match="chain"):
+            worker.steps(source)
 
 
 @pytest.mark.parametrize("moves", [False, True])
-@pytest.mark.parametrize("kind", [list, np.array, collections.deque])
-def test_a_position_in_a_container_is_followed_or_refused(worker, kind, moves):
-    next(worker.steps(reader := Partitions(kind([0]))))
+def test_a_chain_says_whether_its_source_was_put_at_the_cursor(worker, moves):
+    batches = itertools.chain(reader := Reader(3))
+    next(worker.steps(batches))
     assert worker.cursor is None
+    assert skip_all(worker.steps([7])) == [7]
     if moves:
-        reader.place = 0
-    if kind is collections.deque:
-        with pytest.raises(paceline.StepDropped, match="chain"):
-            worker.steps(reader)
-    else:
-        assert [key for _, key in worker.steps(reader)] == [0, 1, 2]
+        reader.seek(0)
+        batches = itertools.chain(reader)
+    assert skip_all(worker.steps(batches)) == [0, 1, 2]
 
 
-def test_a_source_that_the_script_has_let_go_is_freed(worker):
+def test_a_source_with_no_unsaved_batch_may_be_put_at_the_cursor(worker):
+    step, key = next(worker.steps(reader := Reader(3)))
+    train(step, key, cursor=reader.state_dict())
+    reader.seek(int(worker.cursor))
+    assert skip_all(worker.steps(reader)) == [1, 2]
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_a_source_that_the_script_has_let_go_is_freed(worker, is_wrapped):
+    """No weak reference to a wrapper can be had, so that is held until its batches are saved."""
     reader = Reader(6)
     alive = weakref.ref(reader)
-    next(worker.steps(itertools.cycle(reader)))
+    step, _ = next(worker.steps(itertools.cycle(reader) if is_wrapped else reader))
+    if is_wrapped:
+        step.push().wait()
     del reader
     worker.steps([])
     assert alive() is None
 
 
+class Stream:
+    """Each new iterator goes on where the last one was."""
+
+    def __init__(self):
+        self.reader = Reader(6)
+
+    def __iter__(self):
+        yield from self.reader
+
+
+@pytest.mark.parametrize(
+    ("view", "advice"), [(lambda it: it, r"iter\(batches\)"), (lambda it: itertools.islice(it, 4), "break")]
+)
+def test_a_batch_that_was_drawn_before_a_stop_is_named(worker, view, advice):
+    stream = Stream()
+    for step, key in worker.steps(view(stream)):
+        train(step, key)
+        worker.stop_job("first")
+    worker.clear_stop()
+    with pytest.raises(paceline.StepDropped, match=advice):
+        worker.steps(view(stream))
+
+
 def test_a_batch_drawn_early_from_what_may_not_begin_again_is_named(worker):
-    class Stream:
-        reader = Reader(6)
-
-        def __iter__(self):
-            yield from self.reader
-
     stream = Stream()
     for step, key in worker.steps(stream, prefetch=ahead):
         train(step, key)
@@ -189,9 +210,9 @@ def test_a_generator_that_ctrl_c_has_ended_is_not_taken_for_finished(worker):
 
     loop = worker.steps(batches())
     with pytest.raises(KeyboardInterrupt):
-        list(loop)
+        skip_all(loop)
     with pytest.raises(paceline.StepDropped, match="generator"):
-        list(loop)
+        skip_all(loop)
 
 
 @pytest.mark.parametrize("micro_batches", [None, 2])

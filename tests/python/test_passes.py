@@ -11,9 +11,18 @@ from numpy.testing import assert_array_equal
 import paceline
 
 
+def skip_all(loop):
+    """Gives the batches."""
+    batches = []
+    for step, batch in loop:
+        step.push()
+        batches.append(batch)
+    return batches
+
+
 def run(cluster, shared):
     with paceline.connect(cluster.job) as worker:
-        return [item for _, items in worker.steps(shared, timeout=60) for item in items]
+        return [item for items in skip_all(worker.steps(shared, timeout=60)) for item in items]
 
 
 def test_a_fingerprint_tells_a_late_worker_from_new_data(up, capfd):
@@ -63,18 +72,18 @@ def test_a_pass_that_was_stored_without_a_fingerprint_keeps_the_first_and_says_w
 def test_a_worker_that_repeats_its_own_pass_is_told(up, capfd):
     with up().connect("w") as worker:
         for expected in (3, 0):
-            assert len(list(worker.steps(paceline.Pass("p", 10, 4, fingerprint="d")))) == expected
+            assert len(skip_all(worker.steps(paceline.Pass("p", 10, 4, fingerprint="d")))) == expected
     assert capfd.readouterr().err.count("finished earlier") == 1
 
 
 def batches_in(worker, name):
-    return len(list(worker.steps(paceline.Pass(name, 10, 4))))
+    return len(skip_all(worker.steps(paceline.Pass(name, 10, 4))))
 
 
 def test_a_second_epoch_under_one_name_is_refused(up):
     with up().connect("w") as worker:
         loop = worker.steps(paceline.Pass("train", 10, 4))
-        assert [len(list(loop)), len(list(loop)), batches_in(worker, "validate")] == [3, 0, 3]
+        assert [len(skip_all(loop)), len(skip_all(loop)), batches_in(worker, "validate")] == [3, 0, 3]
         with pytest.raises(ValueError, match="'train' already"):
             batches_in(worker, "train")
 
@@ -243,4 +252,65 @@ def test_an_unfinished_pass_with_no_fingerprint_is_only_for_its_own_run(up):
     with cluster.connect("first") as again:
         with pytest.raises(paceline.InvalidArgument, match="left at 3 of its 10"):
             first_items(again)
-        assert len(list(again.steps(paceline.Pass("day", 10, 1, fingerprint="same")))) == 7
+        assert len(skip_all(again.steps(paceline.Pass("day", 10, 1, fingerprint="same")))) == 7
+
+
+@pytest.mark.parametrize("source", [paceline.Pass("p", 3, 1), np.arange(3)[:, None]])
+@pytest.mark.parametrize("micro_batches", [None, 1])
+def test_a_batch_with_no_push_raises_and_comes_again(up, source, micro_batches):
+    with up(shards=1, replicas=1).connect("w") as worker:
+        loop = worker.steps(source, micro_batches=micro_batches)
+        for item in range(3):
+            for pushes in False, True:
+                step, batch = next(loop)
+                assert np.ravel(list(batch)).tolist() == [item]
+                if pushes:
+                    step.push()
+                else:
+                    with pytest.raises(paceline.InvalidArgument, match=r"step.push\(\) with no"):
+                        next(loop)
+        assert next(loop, None) is None
+
+
+def leave_after_a_drop(cluster, worker, name="p"):
+    step, _ = next(worker.steps(paceline.Pass(name, 4, 1)))
+    cluster.run("evict", "w")
+    return step.push({worker.sparse("seen", 1): ([0], [1])})
+
+
+@pytest.mark.parametrize("then", ["nothing", "another pass", "exit"])
+def test_close_raises_for_a_dropped_step_of_a_pass_that_was_left(up, then):
+    def script():
+        with cluster.connect("w") as worker:
+            leave_after_a_drop(cluster, worker)
+            if then == "another pass":
+                assert batches_in(worker, "next") == 3
+            if then == "exit":
+                sys.exit(0)
+
+    cluster = up(shards=1, replicas=1, patient=True)
+    with pytest.raises(paceline.StepDropped, match="a step of pass 'p'"):
+        script()
+    assert run(cluster, paceline.Pass("p", 4, 1, fingerprint="items")) == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("then", ["wait", "state", "one more step", "the rest", "a stop"])
+def test_close_is_silent_about_a_drop_that_was_seen_or_gone_on_from(up, then):
+    cluster, same = up(shards=1, replicas=1, patient=True), paceline.Pass("p", 4, 1)
+    with cluster.connect("w") as worker:
+        ticket = leave_after_a_drop(cluster, worker)
+        worker.tables()
+        if then == "wait":
+            with pytest.raises(paceline.StepDropped):
+                ticket.wait()
+        elif then == "state":
+            assert ticket.state == "dropped"
+        elif then == "one more step":
+            step, items = next(worker.steps(same))
+            assert items == [0]
+            step.push()
+        elif then == "the rest":
+            assert len(skip_all(worker.steps(same))) == 4
+        else:
+            worker.stop_job()
+            assert not skip_all(worker.steps(same))

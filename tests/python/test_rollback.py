@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+import os
 import shutil
 import subprocess
 import threading
@@ -251,6 +252,32 @@ def test_a_worker_that_closes_while_it_is_declared_dead_has_ended_too(up, tmp_pa
     assert report["ended_workers"] == ["evicted"]
 
 
+@pytest.mark.parametrize("has_company", [True, False])
+def test_a_worker_that_the_job_does_not_hear_may_have_ended(up, tmp_path, has_company):
+    cluster, saved = up(shards=1, replicas=1, patient=True, mode="async"), tmp_path / "saved"
+    script = """
+import paceline, os, signal
+worker = paceline.connect(name="silent")
+seen = worker.sparse("seen", 1)
+for step, _ in worker.steps([None]):
+    step.push({seen: ([0], [1])})
+os.kill(os.getpid(), signal.SIGSTOP)
+"""
+    paceline.checkpoint(saved, cluster.job)
+    silent = cluster.python("-c", script)
+    os.waitpid(silent.pid, os.WUNTRACED)
+    cluster.run("down")
+    cluster.run("up")
+    try:
+        if has_company:
+            with cluster.connect("running"), pytest.raises(ValueError, match=r"ended \(silent\)"):
+                paceline.restore(saved, cluster.job, replace=True)
+        assert paceline.restore(saved, cluster.job, replace=True)["ended_workers"] == ["silent"]
+    finally:
+        silent.kill()
+        silent.wait()
+
+
 def train_one_batch(cluster, name):
     with cluster.connect(name) as worker:
         seen = worker.sparse("seen", dim=1)
@@ -267,7 +294,7 @@ def test_a_second_rollback_counts_workers_that_have_yet_to_rejoin_as_running(up,
             step.push({"seen": ([2], [[1]])})
         paceline.checkpoint(tmp_path / "late", cluster.job)
         paceline.restore(tmp_path / "late", cluster.job, replace=True)
-        with pytest.raises(paceline.InvalidArgument, match=r"have ended \(ended\)"):
+        with pytest.raises(paceline.InvalidArgument, match=r"have ended \(ended, running\)"):
             paceline.restore(tmp_path / "early", cluster.job, replace=True)
 
 

@@ -59,7 +59,7 @@ def test_the_adapter_trains_that_batch_and_those_after_it_once(job):
         for key in optimizer.steps(list(keys)):
             if key == meets_at:
                 worker.barrier("epoch", 1)
-            (-model.weight[0, key]).backward()
+            optimizer.backward(-model.weight[0, key], 1)
             optimizer.step()
         worker.barrier("epoch", 2)
         optimizer.refresh()
