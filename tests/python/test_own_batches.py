@@ -91,16 +91,6 @@ def test_a_reader_that_is_put_at_the_cursor_gets_no_batch_twice(cluster, worker)
     assert counts(cluster, 6) == [1] * 6
 
 
-
-
-
-
-
-
-
-
-
-
 @pytest.mark.parametrize("moves", [False, True])
 @pytest.mark.parametrize("kind", ["reader", "r", "rb"])
 def test_a_source_that_may_have_been_put_at_the_cursor_is_refused(worker, tmp_path, kind, moves):
@@ -157,7 +147,8 @@ class Stream:
 
 
 @pytest.mark.parametrize(
-    ("view", "advice"), [(lambda it: it, r"iter\(batches\)"), (lambda it: itertools.islice(it, 4), "break")]
+    ("view", "advice"),
+    [(lambda it: it, r"iter\(batches\)"), (lambda it: itertools.islice(it, 4), "break")],
 )
 def test_a_batch_that_was_drawn_before_a_stop_is_named(worker, view, advice):
     stream = Stream()

@@ -72,7 +72,9 @@ def test_a_pass_that_was_stored_without_a_fingerprint_keeps_the_first_and_says_w
 def test_a_worker_that_repeats_its_own_pass_is_told(up, capfd):
     with up().connect("w") as worker:
         for expected in (3, 0):
-            assert len(skip_all(worker.steps(paceline.Pass("p", 10, 4, fingerprint="d")))) == expected
+            assert (
+                len(skip_all(worker.steps(paceline.Pass("p", 10, 4, fingerprint="d")))) == expected
+            )
     assert capfd.readouterr().err.count("finished earlier") == 1
 
 
@@ -83,7 +85,11 @@ def batches_in(worker, name):
 def test_a_second_epoch_under_one_name_is_refused(up):
     with up().connect("w") as worker:
         loop = worker.steps(paceline.Pass("train", 10, 4))
-        assert [len(skip_all(loop)), len(skip_all(loop)), batches_in(worker, "validate")] == [3, 0, 3]
+        assert [len(skip_all(loop)), len(skip_all(loop)), batches_in(worker, "validate")] == [
+            3,
+            0,
+            3,
+        ]
         with pytest.raises(ValueError, match="'train' already"):
             batches_in(worker, "train")
 

@@ -21,7 +21,10 @@ def main(job, _, control):
     batches = list(map(tuple, batches)) if control else batches
     with paceline.connect(job, "w") as worker:
         try:
-            seen = [type(batch) for _, batch in worker.steps(batches)]
+            seen = []
+            for step, batch in worker.steps(batches):
+                seen.append(type(batch))
+                step.push()
         except TypeError as error:
             seen = error
     print(f"expected each batch as it was given; seen {seen}")

@@ -26,7 +26,7 @@ def scaled(job):
             optimizer.zero_grad()
             with torch.autocast("cpu", dtype=torch.float16):
                 output = model(x)
-            scaler.scale(output.float().sum()).backward()
+            optimizer.backward(scaler.scale(output.float().sum()), len(x))
             scaler.step(optimizer)
             scaler.update()
 

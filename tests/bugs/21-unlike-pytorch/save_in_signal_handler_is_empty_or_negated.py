@@ -6,6 +6,7 @@ the wrong sign. At other moments the save raises that the step is over.
 import os
 import signal
 import sys
+from pathlib import Path
 
 import torch
 from torch import nn
@@ -14,7 +15,7 @@ import paceline
 import paceline.torch as pt
 
 import forks
-from verdict import CONTROL, conclude, on_cluster
+from verdict import CONTROL, conclude, in_folder
 
 
 def is_unintercepted(*_):
@@ -66,15 +67,16 @@ def judge(path):
     return "sound" if all(it.numel() for it in weights) else "empty table"
 
 
-def main(job, folder, _):
+def main(folder):
     seen = []
     for moment in is_unintercepted, has_just_pushed:
-        path = folder / f"{moment.__name__}.pt"
-        forks.finish(forks.start(script, job, path, moment))
+        path = Path(folder) / f"{moment.__name__}.pt"
+        with paceline.local_cluster(1, replicas=1) as job:
+            forks.finish(forks.start(script, job, path, moment))
         seen.append(judge(path))
     print(seen)
     return seen != ["sound"] * 2
 
 
 if __name__ == "__main__":
-    conclude(on_cluster, main)
+    conclude(in_folder, main)

@@ -1,9 +1,9 @@
-"""An error of the script's own that is caught inside the low-level loop uses up the batch's items.
+"""An error of the script's own that is caught inside the low-level loop must not use up the batch's
+items. The loop raises, and gives the batch again if it is asked once more.
 
-With --control it is caught outside the `for`, which is entered again.
+With --control the error is caught outside the `for`, which is entered again.
 """
 
-# Open: lost data.
 import contextlib
 
 import paceline
@@ -16,7 +16,7 @@ def main(job, _, control):
     with paceline.connect(job) as worker:
         seen, loop = worker.sparse("seen", 1), worker.steps(paceline.Pass("day", 4, batch=1))
         for _ in range(2):
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError if control else paceline.InvalidArgument):
                 for step, items in loop:
                     with contextlib.suppress(() if control else OSError):
                         if errors:

@@ -1,14 +1,7 @@
-"""Under Lightning with a loader that has a length, one dropped step leaves the epoch's last batch
-untrained, and `fit()` returns as usual.
+"""Under Lightning, a dropped step's repeat would count in place of the epoch's last batch. So
+`fit()` must raise, and not return as usual without that batch.
 
-The error comes only at close(), after the script has saved its model, and nothing trains the batch.
-With --control no step is dropped.
-Kind: lost data
-Needs: ordinary fault (the worker is once declared dead; here by `paceline evict`)
-Promise: A1 (docs/pytorch.md, first lines), L40: every batch whose step was dropped comes again.
-  docs/pytorch-models.md (Lightning) states the limit.
-Cause: Lightning stops after len(loop) batches, and the repeated one counts among them
-  (python/paceline/torch/loop). From the documents.
+The worker is declared dead once, by `paceline evict`. With --control no step is dropped.
 """
 
 import subprocess
@@ -48,9 +41,12 @@ def main(job, scratch, control):
         "enable_progress_bar": False,
         "enable_model_summary": False,
     }
-    lightning.Trainer(max_epochs=1, accelerator="cpu", default_root_dir=scratch, **quiet).fit(
-        module
-    )
+    trainer = lightning.Trainer(max_epochs=1, accelerator="cpu", default_root_dir=scratch, **quiet)
+    try:
+        trainer.fit(module)
+    except paceline.StepDropped as error:
+        print("raised:", error)
+        return control
     seen = module.state_dict()["seen"].tolist()
     print("fit() has returned, and each batch was trained so often:", seen)
     return seen != [1] * 8

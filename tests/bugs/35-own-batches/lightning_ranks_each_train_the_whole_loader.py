@@ -7,7 +7,6 @@ Kind: wrong answer (each row is trained once for each rank)
 Needs: plain use
 Promise: CHANGELOG.md ("under Lightning with several ranks, a loader in steps() with a default
   sampler" is refused); docs/pytorch-models.md#lightning
-Cause: torch/loop/distributed.py:require_sharded asked has_peers(), which needs a group.
 """
 
 import os

@@ -1,14 +1,8 @@
 """Two Lightning ranks with no $WORLD_SIZE, as under srun, say rank= and workers=2 to the optimizer
-and give steps() a plain DataLoader. Each trains every example, and the guard stays silent.
+and give steps() a plain DataLoader. Each would train every example, so they must be refused.
 
-The control sets $WORLD_SIZE, and is refused.
-Kind: wrong answer (each row is trained once for each rank)
-Needs: plain use
-Promise: CHANGELOG.md ("under Lightning with several ranks, a loader in steps() with a default
-  sampler" is refused)
-Cause: torch/loop/distributed.py:require_sharded wants $WORLD_SIZE as well as workers > 1.
+The control sets $WORLD_SIZE.
 """
-# Open: wrong answer.
 
 import os
 

@@ -2,7 +2,6 @@
 its last step for over 2 s. That step's batch is trained twice, and only standard error warns.
 
 Promise (python.md, Losing no data): cursors are there so that each batch is trained once.
-Cause: Worker::State::AwaitCursor gave up on other ranks.
 
 --control waits for the last ticket before it reads the cursor.
 """

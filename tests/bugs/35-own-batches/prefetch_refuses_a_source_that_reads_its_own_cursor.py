@@ -5,8 +5,6 @@ The control reads the cursor above the loop. Older versions run it, with the rig
 Kind: broken promise (an error where it should work)
 Needs: plain use
 Promise: docs/python.md (Losing no data). It asks for a read "before the loop".
-Cause: python/paceline/_left_accounts.py:look_ahead asks whether the cursor was read as the loop is
-  made, which is before the generator's first line.
 """
 
 import paceline

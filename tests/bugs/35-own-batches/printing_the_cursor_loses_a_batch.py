@@ -10,10 +10,6 @@ Needs: plain use
 Promise: docs/python.md: "If a loop over an iterator is left, the worker's next loop over it begins
   with the batches that were drawn and not saved". CHANGELOG.md, 0.9.0: "A loop over your own
   batches loses none to `break`, a stop, Ctrl-C or `prefetch=`".
-Cause: python/paceline/_left_accounts.py, LeftAccounts._was_moved, takes any read of worker.cursor
-  for a sign that the script has moved its source back, if the iterator's class is not of builtins
-  or itertools. It discards the account with its waiting batches, though this iterator cannot be
-  moved.
 """
 
 # Variants: --in-hand

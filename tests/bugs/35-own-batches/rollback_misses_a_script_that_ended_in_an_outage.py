@@ -1,17 +1,15 @@
-"""A rollback undoes a finished script's own batches, if it ended with no close() amid a restart.
+"""A rollback must know of a script's own batches, though it ended with no close() amid a restart.
 
 A script trains a list after a checkpoint, and all is saved. It ends with status 0 while the job is
-down for over 10 s. A later `restore --replace` is not refused and names nobody, and those batches
-are never trained again. With --control it ends once the job is back, and the rollback is refused.
+down for over 10 s. A later `restore --replace` must be refused, or those batches would never be
+trained again. With --control it ends once the job is back.
 
 Kind: lost data
 Needs: an ordinary fault, and a rollback
 Promise: docs/checkpoints.md (Rolling back): a rollback that would undo the own batches of a worker
   that has ended is refused while others run, unless --undo-ended is given
-Cause: Worker::leave() in src/client/worker.cc gives up after 10 s, so the job takes it for killed.
 """
 
-# Open: lost data.
 import contextlib
 import subprocess
 import sys

@@ -1,15 +1,14 @@
-"""A rollback undoes a finished script's own batches, if it ended by sys.exit(0) amid a restart.
+"""A rollback must know of a script's own batches, though it ended by sys.exit(0) amid a restart.
 
 A script trains a list after a checkpoint, and all is saved. It calls sys.exit(0) in its `with`
-block while the job is down for over 10 s. A later `restore --replace` is not refused and names
-nobody. With --control it ends once the job is back, and the rollback is refused.
+block while the job is down for over 10 s. A later `restore --replace` must be refused. With
+--control it ends once the job is back.
 
 Kind: lost data
 Needs: an ordinary fault, and a rollback
 Promise: docs/checkpoints.md (Rolling back): a rollback that would undo the own batches of a worker
   that has ended is refused while others run, unless --undo-ended is given
 """
-# Open: lost data.
 
 import contextlib
 import subprocess

@@ -1,15 +1,8 @@
-"""Batches of a DataLoader with its own batch_sampler, or over an IterableDataset, all weigh the
-same whatever their size.
+"""Batches of a DataLoader with its own batch_sampler, or with --stream over an IterableDataset,
+must weigh as the examples that optimizer.backward() gives.
 
-The manual says that a DataLoader's batch weighs as its examples do. Here rank 0 has batches of 8
-and rank 1 of 56, as with buckets by length. One process learns 0.875, and the job 0.5, with no
-error. The control has the same batches from batch_size=.
-Kind: wrong answer
-Needs: plain use
-Promise: A15 and A1 (docs/pytorch.md, rule 1: "A batch of a pass or a DataLoader weighs as its
-  examples do")
-Cause: python/paceline/torch/loop/source.py:_with_sizes gives up on all but the stock BatchSampler
-  over a map-style dataset.
+Rank 0 has batches of 8 and rank 1 of 56, as with buckets by length. One process learns 0.875, and
+equal weights would give 0.5. The control has the same batches from batch_size=.
 """
 # Variants: --stream
 
@@ -52,16 +45,12 @@ def make():
 
 def work(job, rank, results):
     model, sgd = make()
-    try:
-        with paceline.connect(job) as worker:
-            optimizer = pt.Optimizer(sgd, model, worker, rank=rank)
-            for x, y in optimizer.steps(loader_of(rank)):
-                nn.functional.mse_loss(model(x), y).backward()
-                optimizer.step()
-            results.put(model.weight.item())
-    except ValueError as error:
-        print("refused:", error)
-        results.put(None)
+    with paceline.connect(job) as worker:
+        optimizer = pt.Optimizer(sgd, model, worker, rank=rank)
+        for x, y in optimizer.steps(loader_of(rank)):
+            optimizer.backward(nn.functional.mse_loss(model(x), y), len(x))
+            optimizer.step()
+        results.put(model.weight.item())
 
 
 def main():
@@ -75,7 +64,7 @@ def main():
         nn.functional.mse_loss(model(torch.cat([a[0], b[0]])), torch.cat([a[1], b[1]])).backward()
         sgd.step()
     print(f"one process: {model.weight.item():.4f}; the job: {got}")
-    return None not in got and abs(got[0] - model.weight.item()) > 1e-3
+    return abs(got[0] - model.weight.item()) > 1e-3
 
 
 verdict.conclude(main)

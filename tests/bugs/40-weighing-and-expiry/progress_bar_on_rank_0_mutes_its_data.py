@@ -1,15 +1,7 @@
-"""With `tqdm(loader) if rank == 0 else loader`, rank 0's batches count as one example each, so its
-data is all but ignored.
+"""A progress bar around rank 0's steps() must not change what its batches weigh.
 
 Two ranks in lockstep have equal batches of 256. Rank 0's targets are 0 and rank 1's are 1. One
-process on the joined batches learns 0.5. The job learns 0.996, with no error or warning.
-Kind: wrong answer
-Needs: plain use
-Promise: A1, A2 and A15 (docs/pytorch.md, first lines and rule 1)
-Cause: python/paceline/torch/loop/source.py:_with_sizes counts examples only for a bare DataLoader,
-  and python/paceline/torch/loop/push.py:Push._contents sends any other step with the weight of one
-  example. Sum.plus refuses a mix of counted and uncounted batches within a worker, but nothing does
-  across workers.
+process on the joined batches learns 0.5. If rank 0's counted as one example, it would be 0.996.
 """
 
 import io
@@ -38,19 +30,15 @@ def loader_of(rank):
 
 def work(job, rank, results):
     model, sgd = make()
-    loader = loader_of(rank)
-    if rank == 0 and not verdict.CONTROL:
-        loader = tqdm(loader, file=io.StringIO())
-    try:
-        with paceline.connect(job) as worker:
-            optimizer = pt.Optimizer(sgd, model, worker, rank=rank)
-            for x, y in optimizer.steps(loader):
-                nn.functional.mse_loss(model(x), y).backward()
-                optimizer.step()
-            results.put(model.weight.item())
-    except ValueError as error:
-        print("refused:", error)
-        results.put(None)
+    with paceline.connect(job) as worker:
+        optimizer = pt.Optimizer(sgd, model, worker, rank=rank)
+        batches = optimizer.steps(loader_of(rank))
+        if rank == 0 and not verdict.CONTROL:
+            batches = tqdm(batches, file=io.StringIO())
+        for x, y in batches:
+            nn.functional.mse_loss(model(x), y).backward()
+            optimizer.step()
+        results.put(model.weight.item())
 
 
 def main():
@@ -64,7 +52,7 @@ def main():
         nn.functional.mse_loss(model(torch.cat([a[0], b[0]])), torch.cat([a[1], b[1]])).backward()
         sgd.step()
     print(f"one process: {model.weight.item():.4f}; the job: {got}")
-    return None not in got and abs(got[0] - model.weight.item()) > 1e-3
+    return abs(got[0] - model.weight.item()) > 1e-3
 
 
 verdict.conclude(main)

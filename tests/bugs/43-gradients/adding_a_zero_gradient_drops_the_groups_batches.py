@@ -7,8 +7,6 @@ In the control every batch has a gradient for both. 0.8.0 and d573471f give PyTo
 Kind: wrong answer
 Needs: plain use
 Promise: A1, A13 and A16
-Cause: python/paceline/torch/loop/marks.py:Marks.is_zeroed takes a mark that has become +0.0 for a
-  zero_grad(), but -0.0 + 0.0 is +0.0 too, and so is what a threshold leaves. Since f26c0906.
 """
 # Variants: --threshold
 
@@ -41,7 +39,7 @@ def train(model, optimizer, batches):
                     weight.grad = gradient.clone()
                 else:
                     weight.grad += gradient
-        if count % 3 == 0:
+        if count % 3 == 0 or isinstance(optimizer, pt.Optimizer):
             optimizer.step()
             optimizer.zero_grad()
     return [round(it.item(), 4) for it in model]
@@ -51,13 +49,9 @@ def main(job, scratch, control):
     batches = [1, int(control), 1]
     expected = train(*make(), batches)
     model, sgd = make()
-    try:
-        with paceline.connect(job) as worker:
-            optimizer = pt.Optimizer(sgd, model, worker, own_gradients=True)
-            got = train(model, optimizer, optimizer.steps(batches, accumulate=3))
-    except paceline.InvalidArgument as error:
-        print("refused:", error)
-        return False
+    with paceline.connect(job) as worker:
+        optimizer = pt.Optimizer(sgd, model, worker, own_gradients=True)
+        got = train(model, optimizer, optimizer.steps(batches, accumulate=3))
     print(f"PyTorch: {expected}; the job: {got}")
     return got != expected
 

@@ -43,7 +43,8 @@ def train(inputs, worker=None, rank=None):
         batches = optimizer.steps(batches)
     for x in batches:
         optimizer.zero_grad()
-        model(x[:, None]).mean().backward()
+        loss = model(x[:, None]).mean()
+        optimizer.backward(loss, len(x)) if worker else loss.backward()
         optimizer.step()
     return model.weight.item()
 
@@ -53,7 +54,7 @@ def work(job, rank, results):
         with paceline.connect(job) as worker:
             results.put(train([(5.0, -1.0)[rank]], worker, rank))
     except ValueError as error:
-        print("refused:", error)
+        verdict.need("clip_value=X" in str(error), error)
         results.put(None)
 
 

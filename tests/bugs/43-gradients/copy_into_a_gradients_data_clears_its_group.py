@@ -1,8 +1,6 @@
-"""With own_gradients=True, a script runs `p.grad.data = torch.tensor(p.grad)` amid a group, after a
-batch that has not used p. The group's earlier batches are dropped in silence.
-With --used the batch has used p, and the copy is refused as an overwrite.
+"""With own_gradients=True, a script runs `p.grad.data = torch.tensor(p.grad)` amid a group. The
+group's earlier batches must stay. With --used the batch has used p. The control copies by clone().
 
-With --control it copies by clone().
 Promise: what a script does to .grad has PyTorch's effect or is refused.
 """
 # Variants: --used
@@ -27,9 +25,9 @@ def train(worker, control):
     p, q = model
     for at, used in enumerate(batches):
         (q if used is None else p * used + q).sum().backward()
-        if at == 1:
+        if at == 1 and p.grad is not None:
             p.grad.data = p.grad.clone() if control else torch.tensor(p.grad)
-        if at == 2:
+        if at == 2 or worker:
             optimizer.step()
     return model.state_dict()["0"].tolist()
 

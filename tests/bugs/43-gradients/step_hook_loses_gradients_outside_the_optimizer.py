@@ -5,8 +5,6 @@ The control has accumulate=1. PyTorch, 0.8.0 and d573471f give the hook a gradie
 Kind: crash
 Needs: plain use
 Promise: A6 (step hooks work as in PyTorch)
-Cause: python/paceline/torch/loop/gradients.py:Gradients.put clears every .grad, and puts back only
-  the trained ones. It also puts a sparse gradient back as a strided one. Since f26c0906.
 """
 
 import torch

@@ -1,4 +1,4 @@
-"""A worker that knows of its eviction blocks in close() while the job is down.
+"""A worker that knows of its eviction must not block in close() while the job is down.
 
 It has trained its own batches, or with --barrier it belongs to a barrier. With --frozen the
 servers are paused instead. With --control the job stays up.
@@ -8,7 +8,6 @@ Needs: an ordinary fault
 Promise: close() waits for the worker's steps and releases its clock, and this worker has neither
 """
 
-# Open: hang. It waits to report its end, which a rollback must know.
 # Variants: --barrier --frozen
 import os
 import signal

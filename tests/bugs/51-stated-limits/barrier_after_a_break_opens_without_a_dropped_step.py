@@ -1,16 +1,11 @@
-"""A rank goes straight from a `break` to a barrier, and its last step is dropped. The other rank
-validates without that step, and is not told.
+"""A rank goes straight from a `break` to a barrier, and its last step is dropped. The barrier opens
+without that step, since the loop that could repeat it has been left. That rank's close() raises.
 
-The barrier awaits only connected workers, and the loop that could repeat the batch has been left.
-
---control leaves out the death.
+This is a stated limit: docs/python.md, Validating and stopping. --control leaves out the death.
 """
-
-# Open: only the script can train the batch again.
 
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import paceline
 
@@ -37,11 +32,14 @@ def main():
             worker.barrier("trained", 0)
         with ThreadPoolExecutor() as pool:
             seen, _ = pool.map(train, [job, job], ranks, [False, not CONTROL])
+        told = []
         for worker in ranks:
-            with suppress(paceline.StepDropped):
+            try:
                 worker.close()
-        print(f"rank 0 validates {seen:.0f} of 8 steps")
-        return seen != 8
+            except paceline.StepDropped:
+                told.append(worker.name)
+        print(f"rank 0 validates {seen:.0f} of 8 steps, and close() has raised on {told}")
+        return (seen, told) != ((8, []) if CONTROL else (7, ["rank1"]))
 
 
 conclude(main)

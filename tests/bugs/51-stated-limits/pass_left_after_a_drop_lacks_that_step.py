@@ -1,10 +1,8 @@
 """A script leaves a pass for good just after a dropped step. That step stays untrained, like the
-rest of the pass, and close() does not raise.
+rest of the pass, so close() must raise.
 
 --control leaves out the death.
 """
-
-# Open: a worker that leaves cannot know whether another, or a restart, will finish the pass.
 
 import subprocess
 

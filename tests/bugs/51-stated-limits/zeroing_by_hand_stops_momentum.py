@@ -1,9 +1,6 @@
 """After `if p.grad is not None: p.grad.zero_()`, PyTorch's momentum moves a layer that a batch
-leaves out. The job's does not, and says nothing. The control sets the gradients to None.
-
-Promise: docs/pytorch.md, first lines: one process's result, or an error
+leaves out. The job's would not, so that is refused. The control calls the model's zero_grad().
 """
-# Open: wrong answer.
 
 import torch
 
@@ -19,9 +16,11 @@ def train(worker, control):
     if worker:
         optimizer = pt.Optimizer(optimizer, model, worker)
     for batch in optimizer.steps(range(4)) if worker else range(4):
+        if control:
+            model.zero_grad()
         for each in model:
             if each.grad is not None:
-                each.grad = None if control else each.grad.zero_()
+                each.grad.zero_()
         (model[0] + (0 if batch else model[1])).sum().backward()
         optimizer.step()
     return model[1].item()

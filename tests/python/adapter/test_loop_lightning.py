@@ -85,6 +85,14 @@ class Skipping(Module):
         return self.worker and self.optimizers().skip()
 
 
+class Stateful(DataLoader):
+    def state_dict(self):
+        return {}
+
+    def load_state_dict(self, _):
+        pass
+
+
 class Judged(Module):
     """No loss is good enough, so each verdict but the first lowers the rate."""
 
@@ -125,6 +133,7 @@ def test_it_trains_and_validates_as_alone(worker, kind, interval, limits):
     [
         ("a pass", Module, {"loader": DataLoader(IDS, batch_sampler=a_pass())}, {}),
         ("a pass", Module, {"loop": {"shared": True}}, {}),
+        ("name=", Module, {"loader": Stateful(IDS, 5), "loop": {"name": "ids"}}, {}),
         ("no length", Module, {"loader": iter(IDS.split(5))}, {}),
         ("accumulation", Module, {"loop": {"accumulate": 2}}, {}),
         ("accumulation", Module, {}, {"accumulate_grad_batches": 2}),
