@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [the low-level worker is told](../low-level-worker-is-told.md).
+
 # A barrier after a `break` opens without a dropped step
 
 **Open.** It was a known issue with no script. The others validate without a dead rank's last step, and only that rank is told.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [the low-level worker is told](../low-level-worker-is-told.md).
+
 # An error that is caught in the loop skips its batch for good
 
 **Found by** its authors, who had noted it as a limit. The low-level loop goes on without a push, and a pass counts the items as done.

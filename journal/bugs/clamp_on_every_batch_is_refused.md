@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [one step() for each batch](../one-step-for-each-batch.md).
+
 # A clamp on every batch is refused
 
 **Open.** Found by an independent test of the fixes. With `own_gradients=True` and `accumulate=2`, a script assigns a clamped copy to `p.grad` on each batch, and is told to make the change on every batch. 0.8.0 ran it.

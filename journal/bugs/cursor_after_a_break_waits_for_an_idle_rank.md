@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [the low-level worker is told](../low-level-worker-is-told.md).
+
 # A cursor after a `break` waits for an idle rank
 
 **Open.** Found by an independent test of [the fix to cursors](loop_from_the_cursor_trains_pending_steps_twice.md), which caused it. Ranks in lockstep leave their loops a step apart and log their cursors. The later one stalls until the other is declared dead.

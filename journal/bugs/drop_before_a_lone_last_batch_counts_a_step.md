@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [one step() for each batch](../one-step-for-each-batch.md).
+
 # A drop before a lone last batch counts a step
 
 **Open.** Found by an independent test of the fixes. Lightning accumulates four of nine batches, with `dataloader_iter`. After a dropped group, `global_step` is one too high, so `max_steps` ends the fit before the last batch. 0.8.0 raises `StepDropped`.

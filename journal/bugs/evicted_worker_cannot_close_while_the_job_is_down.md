@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [the low-level worker is told](../low-level-worker-is-told.md).
+
 # An evicted worker cannot close while the job is down
 
 Found by an independent test of the fixes. It is open. In 0.8.0 its `close()` waited for nothing.

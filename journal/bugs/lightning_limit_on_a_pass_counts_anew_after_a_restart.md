@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [one step() for each batch](../one-step-for-each-batch.md).
+
 # Lightning's limit on a pass counts anew after a restart
 
 A lead from an independent test of the PyTorch adapter. With `limit_train_batches=4` and a crash after two batches, the epoch trains six. **Open.**

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [one step() for each batch](../one-step-for-each-batch.md).
+
 # Lightning's ranks with no `$WORLD_SIZE` train all of a loader
 
 **Open.** Found by an independent test of the fixes. Two ranks under `srun` give `rank=` and `workers=2`, and a plain `DataLoader`. Each trains every example.

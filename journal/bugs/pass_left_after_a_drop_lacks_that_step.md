@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [the low-level worker is told](../low-level-worker-is-told.md).
+
 # A pass that is left after a drop lacks that step
 
 **Open.** It was a known issue with no script. Only standard error and the ticket tell of the drop.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [one step() for each batch](../one-step-for-each-batch.md).
+
 # A replaced gradient keeps a group's batches
 
 Found by an independent test of the fixes, before their release. It is open. Amid a group, `p.grad = zeros_like(p)` does not drop the earlier batches.

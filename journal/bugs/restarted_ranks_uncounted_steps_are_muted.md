@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [one step() for each batch](../one-step-for-each-batch.md).
+
 # A restarted rank's uncounted steps are muted
 
 **Found by** its authors, who had noted it as a limit. Each of its batches weighed 1/257 of a clock, and not a half.

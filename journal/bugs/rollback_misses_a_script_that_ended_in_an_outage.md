@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [the low-level worker is told](../low-level-worker-is-told.md).
+
 # A rollback misses a script that ended in an outage
 
 Found by an independent test of the fixes. It is open. A script that never closes its worker ends well while the job is down for over 10 s. A later rollback undoes its own batches, and is not refused.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [the low-level worker is told](../low-level-worker-is-told.md).
+
 # A rollback misses a script that exited in an outage
 
 Found by an independent test of the fixes. It is open. A script calls `sys.exit(0)` in its worker's `with` block while the job restarts. A later rollback undoes its own batches, and is not refused.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [one step() for each batch](../one-step-for-each-batch.md).
+
 # Scaling into a new gradient is ignored
 
 **Open.** Found while fixing [a scaling in place](scaling_of_a_rewrapped_gradient_is_ignored.md). With `own_gradients=True`, `p.grad = p.grad * 0.5` before `step()` misses the group's earlier batches if the last has not used `p`. Nothing is refused.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [the low-level worker is told](../low-level-worker-is-told.md).
+
 # A stop amid a draw loses a loader's batch
 
 **Open.** It is another case of [a find](stop_loses_a_batch_of_a_loader_that_goes_on.md) by an independent test of the core.

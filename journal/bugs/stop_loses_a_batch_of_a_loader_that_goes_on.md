@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [the low-level worker is told](../low-level-worker-is-told.md).
+
 # A stop loses a batch of a loader that goes on
 
 **Open.** Found by an independent test of the core. A loop that `stop_job()` ends loses one batch if the next has a new iterator over the same stream.

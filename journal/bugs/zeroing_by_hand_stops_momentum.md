@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [one step() for each batch](../one-step-for-each-batch.md).
+
 # Zeroing by hand stops momentum
 
 **Open.** Found while fixing [the model's call](model_zero_grad_stops_momentum.md). `if p.grad is not None: p.grad.zero_()` does nothing after `step()`, so momentum passes over a layer that a batch leaves out.

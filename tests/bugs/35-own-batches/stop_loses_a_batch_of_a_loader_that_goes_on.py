@@ -1,17 +1,9 @@
-"""Each stop_job() loses one batch of a loader whose __iter__ goes on from its own position.
+"""A loop draws its next batch before it learns of a stop. If the loader's __iter__ goes on from its
+own position, the next loop over it would miss that batch, so it must be refused.
 
-A `break` loses none. With prefetch=, this very loader is refused for the same loss.
-Kind: lost data, in silence, with no fault. The cursor passes the batch too.
-
-Cause: the loop draws the next batch before it learns of the stop. The loader is no iterator,
-so LeftAccounts.open gives its next loop a new account, and _require_none_drawn_early returns at
-once unless the last loop had prefetch=.
-
---islice gives each loop a new islice() of one iterator, which the promise covers less clearly.
---control leaves each loop by `break`.
+--islice gives each loop a new islice() of one iterator. --control leaves each loop by `break`.
 """
 
-# Open: nothing tells a loader that goes on from one that begins again.
 # Variants: --islice
 
 import sys
@@ -42,9 +34,15 @@ def main():
             stream = iter(loader)
             for last in (9, 19, 29, None):
                 batches = islice(stream, 20) if "--islice" in sys.argv else loader
-                for step, batch in worker.steps(batches):
+                try:
+                    loop = worker.steps(batches)
+                except paceline.StepDropped as error:
+                    print("refused:", error)
+                    return CONTROL
+                for step, batch in loop:
                     step.push({seen: ([batch], [1])}, cursor=b"%d" % loader.position)
                     if batch == last and CONTROL:
+                        loop.close()
                         break
                     if batch == last:
                         worker.stop_job(f"at {last}")

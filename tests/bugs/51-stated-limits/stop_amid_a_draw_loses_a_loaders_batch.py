@@ -1,10 +1,10 @@
 """Another worker's stop comes after a loop has begun to draw a batch, and before that has a step.
-The loader's __iter__ goes on from its own position, so the next loop over it misses that batch.
+The loader's __iter__ goes on from its own position, so the next loop over it would miss that batch.
+That loop must be refused.
 
---control gives both loops the same iter(loader).
+--control gives both loops the same iter(loader), and trains every batch.
 """
 
-# Open: nothing tells a loader that goes on from one that begins again.
 
 import paceline
 
@@ -30,9 +30,16 @@ def main():
                     yield batch
 
         batches = iter(Loader()) if CONTROL else Loader()
-        trained = [batch for _, batch in worker.steps(batches)]
-        worker.clear_stop()
-        trained += [batch for _, batch in worker.steps(batches)]
+        trained = []
+        try:
+            for _ in range(2):
+                for step, batch in worker.steps(batches):
+                    step.push()
+                    trained.append(batch)
+                worker.clear_stop()
+        except paceline.StepDropped as error:
+            print("refused:", error)
+            return CONTROL
         print("trained:", trained)
         return set(trained) != set(range(BATCHES))
 
