@@ -29,7 +29,11 @@ def append_day(name, day):
 def train_days(job, name, **options):
     with paceline.connect(job) as worker:
         loop = worker.steps(paceline.TablePass(name, ROOT / name, 10, **options), timeout=60)
-        return [id for _, batch in loop for id in batch["id"].to_pylist()]
+        ids = []
+        for step, batch in loop:
+            ids += batch["id"].to_pylist()
+            step.push()
+        return ids
 
 
 def take_in_two_files(job, name):

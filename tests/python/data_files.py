@@ -7,6 +7,7 @@ import os
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from skips import skipping
 
 import paceline
 
@@ -43,7 +44,7 @@ def ids_of(batch):
 def batches(cluster, *arguments, **options):
     with paceline.connect(cluster.job) as worker:
         loop = worker.steps(paceline.FilePass(*arguments, **options), timeout=60)
-        return [batch for _, batch in loop]
+        return [batch for _, batch in skipping(loop)]
 
 
 def trained(cluster, *arguments, **options):

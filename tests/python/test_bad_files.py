@@ -23,6 +23,7 @@ from data_files import (
     write_old,
     write_table,
 )
+from skips import skipping
 
 import paceline
 from paceline._files import unpacking
@@ -128,7 +129,7 @@ def test_rows_that_replace_a_half_trained_files_are_not_taken_for_its_own(
     with cluster.connect("w") as worker, suppress(paceline.InvalidArgument):
         if not while_it_trains:
             put(200)
-        for _, batch in worker.steps(paceline.FilePass("p", path, 10)):
+        for _, batch in skipping(worker.steps(paceline.FilePass("p", path, 10))):
             found += ids_of(batch)
             put(200)
     assert max(found) < 150

@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from skips import skipping
 
 import paceline
 
@@ -99,7 +100,9 @@ def test_ranks_with_unequal_batches_take_the_clock_after_a_barrier_together(late
     def first_clocks(worker, rank):
         firsts = []
         for number in (1, 2, 3):
-            firsts.append(min(step.clock for step, _ in worker.steps(range(4 - 2 * rank))))
+            firsts.append(
+                min(step.clock for step, _ in skipping(worker.steps(range(4 - 2 * rank))))
+            )
             with worker.paused():
                 worker.barrier("end", number, 60)
                 time.sleep(0.3 * (rank == late))
@@ -119,7 +122,9 @@ def test_ranks_with_unequal_batches_take_the_clock_after_a_barrier_together(late
 
 def test_a_step_knows_how_far_its_pass_has_come(job):
     with paceline.connect(job) as worker:
-        seen = [step.pass_progress() for step, _ in worker.steps(paceline.Pass("p", 10, 4))]
+        seen = [
+            step.pass_progress() for step, _ in skipping(worker.steps(paceline.Pass("p", 10, 4)))
+        ]
         assert seen == [(0, 2.5, 1), (1, 2.5, 1), (2, 2.5, 1)]
         assert not worker.came_late
         assert not list(worker.steps(paceline.Pass("p", 10, 4, fingerprint="same")))
@@ -130,7 +135,7 @@ def test_a_step_knows_how_far_its_pass_has_come(job):
 
 def test_status_names_a_worker_that_hangs_in_a_step_that_nobody_waits_for(job):
     with paceline.connect(job, "w") as worker:
-        for _ in worker.steps(paceline.Pass("p", 1, 1)):
+        for _ in skipping(worker.steps(paceline.Pass("p", 1, 1))):
             await_status(job, "w, whose own code has been in one step")
 
 

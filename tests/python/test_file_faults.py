@@ -14,6 +14,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from data_files import batches, first_batch, ids_of, lines, trained, warnings, write
+from skips import skipping
 
 import paceline
 from paceline._files import parquet, reading, resting, supply
@@ -97,7 +98,7 @@ def test_a_large_file_is_hashed_again_outside_the_steps(cluster, folder, monkeyp
 
     monkeypatch.setattr(reading.Reader, "_verify", noted)
     with cluster.connect("w") as worker:
-        for _, batch in worker.steps(paceline.FilePass("p", folder, 10)):
+        for _, batch in skipping(worker.steps(paceline.FilePass("p", folder, 10))):
             found += ids_of(batch)
             os.chmod(folder / name, 0o600)
     assert found == list(range(200))

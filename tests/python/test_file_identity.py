@@ -24,6 +24,7 @@ from data_files import (
     write,
     write_old,
 )
+from skips import skipping
 
 import paceline
 from paceline._files import reading, resting
@@ -116,7 +117,7 @@ def test_batches_stay_whole_and_in_order_while_later_files_are_hashed(cluster, f
 
     monkeypatch.setattr(reading.Reader, "read_through", once_the_others_are_trained)
     with cluster.connect("w") as worker:
-        for _, batch in worker.steps(paceline.FilePass("p", folder, 10, drop_last=True)):
+        for _, batch in skipping(worker.steps(paceline.FilePass("p", folder, 10, drop_last=True))):
             found.append(ids_of(batch))
     assert found == [span(first, first + 10) for first in range(0, 70, 10)]
 
@@ -551,7 +552,9 @@ def test_a_file_may_be_renamed_while_it_is_read(up, tmp_path, capfd):
     folder, found = tmp_path / "data", []
     write(folder / "0.parquet", 0, 100)
     with up().connect("w") as worker:
-        for count, (_, batch) in enumerate(worker.steps(paceline.FilePass("p", folder, 10))):
+        for count, (_, batch) in enumerate(
+            skipping(worker.steps(paceline.FilePass("p", folder, 10)))
+        ):
             found += ids_of(batch)
             (folder / f"{count}.parquet").rename(folder / f"{count + 1}.parquet")
     assert found == list(range(100))

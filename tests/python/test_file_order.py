@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 from data_files import ids_of, trained, write
 from deltalake import write_deltalake
+from skips import skipping
 
 import paceline
 from paceline._files.order import order_of_name
@@ -47,4 +48,4 @@ def test_a_table_ends_on_its_newest_partition(up, tmp_path, kind):
         write_deltalake(tmp_path / "table", rows, mode="append", partition_by=["month", "day"])
     with up(shards=1, replicas=1).connect("w") as worker:
         loop = worker.steps(paceline.TablePass("p", tmp_path / "table", 1))
-        assert [id for _, batch in loop for id in ids_of(batch)] == [0, 1, 2, 3]
+        assert [id for _, batch in skipping(loop) for id in ids_of(batch)] == [0, 1, 2, 3]

@@ -12,6 +12,7 @@ import pyarrow as pa
 import pytest
 from data_files import batches, ids_of, trained, write_old, write_table
 from numpy.testing import assert_array_equal
+from skips import skipping
 
 import paceline
 from paceline._files import text as text_files
@@ -142,12 +143,14 @@ def test_steps_take_several_batches_and_prefetch_the_next(up, folder):
     write_table(folder / "a.parquet", np.arange(500), rows_a_group=64)
     with up().connect("w") as worker:
         loop = worker.steps(paceline.FilePass("p", folder, 10), micro_batches=5, trim=False)
-        assert [len(list(parts)) for _, parts in loop] == [5] * 10
+        assert [len(list(parts)) for _, parts in skipping(loop)] == [5] * 10
         loop = worker.steps(paceline.FilePass("q", folder, 125))
-        assert [len(batch) + len(loop.extend()) for _, batch in loop] == [250, 250]
+        assert [len(batch) + len(loop.extend()) for _, batch in skipping(loop)] == [250, 250]
         table, foretold = worker.sparse("t", 1), []
         ahead = lambda batch: foretold.append(ids_of(batch)) or {table: foretold[-1]}  # noqa: E731
-        for step, batch in worker.steps(paceline.FilePass("r", folder, 10), prefetch=ahead):
+        for step, batch in skipping(
+            worker.steps(paceline.FilePass("r", folder, 10), prefetch=ahead)
+        ):
             step.read({table: ids_of(batch)})
             assert foretold[-1][0] in (ids_of(batch)[0] + 10, ids_of(batch)[0])
         assert len(foretold) > 40
@@ -237,7 +240,7 @@ def test_a_fleet_has_one_short_batch_or_drops_it(up, folder, mode, drop_last):
 
     def train(name):
         with cluster.connect(name) as worker:
-            return [[batch for _, batch in worker.steps(each)] for each in passes]
+            return [[batch for _, batch in skipping(worker.steps(each))] for each in passes]
 
     with ThreadPoolExecutor(4) as pool:
         tables, text, items = (

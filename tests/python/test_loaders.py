@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 import torch
 from numpy.testing import assert_array_equal
-from test_passes import skip_all
+from skips import skip_all
 from torch.utils.data import DataLoader, Dataset, TensorDataset
 
 import paceline

@@ -10,7 +10,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import torch
-from test_passes import skip_all
+from skips import skip_all
 
 import paceline
 from paceline._spare import Spares, differs

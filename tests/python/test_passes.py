@@ -7,17 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
+from skips import skip_all
 
 import paceline
-
-
-def skip_all(loop):
-    """Gives the batches."""
-    batches = []
-    for step, batch in loop:
-        step.push()
-        batches.append(batch)
-    return batches
 
 
 def run(cluster, shared):

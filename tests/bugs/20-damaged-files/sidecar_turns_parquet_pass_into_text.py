@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 
 import paceline
 
+from skips import skipping
 from verdict import conclude, on_cluster
 
 
@@ -24,7 +25,9 @@ def main(job, scratch, control):
     def train(wait):
         with paceline.connect(job) as worker:
             seen = worker.sparse("seen", dim=1)
-            for step, batch in worker.steps(paceline.FilePass("clicks", scratch, 64, wait=wait)):
+            for step, batch in skipping(
+                worker.steps(paceline.FilePass("clicks", scratch, 64, wait=wait))
+            ):
                 if isinstance(batch, list):
                     lines.extend(batch)
                 else:

@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 import paceline
 
 import verdict
+from skips import skipping
 
 TIMES = ["2024-01-01T00:00:00", "2024-01-01T00:00:00+02:00"]
 
@@ -22,7 +23,7 @@ def main(job, folder, control):
         pq.write_table(pa.table({"at": [datetime.fromisoformat(at)]}), folder / f"{name}.parquet")
     with paceline.connect(job) as worker:
         loop = worker.steps(paceline.FilePass("clicks", folder, 1 if control else 8))
-        seen = [at.isoformat() for _, batch in loop for at in batch["at"].to_pylist()]
+        seen = [at.isoformat() for _, batch in skipping(loop) for at in batch["at"].to_pylist()]
     print(f"expected: {TIMES}\nseen: {seen}")
     return seen != TIMES
 

@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 import paceline
 
 import verdict
+from skips import skipping
 
 
 def main(job, folder, control):
@@ -26,7 +27,7 @@ def main(job, folder, control):
         pq.write_table(pa.table({"at": [value]}), folder / f"{name}.parquet")
     with paceline.connect(job) as worker:
         loop = worker.steps(paceline.FilePass("clicks", folder, 8))
-        seen = [value for _, batch in loop for value in batch["at"].to_pylist()]
+        seen = [value for _, batch in skipping(loop) for value in batch["at"].to_pylist()]
     print(f"expected: {values}\nseen: {seen}")
     return seen != values
 

@@ -22,6 +22,7 @@ import pyarrow.parquet as pq
 
 import paceline
 
+from skips import skipping
 from verdict import conclude, on_cluster
 
 
@@ -32,7 +33,7 @@ def main(job, scratch, control):
     pq.write_table(pa.table({"user": [1.0, None, 3.0]}), scratch / "tuesday.parquet")
     with paceline.connect(job) as worker:
         loop = worker.steps(paceline.FilePass("clicks", scratch, batch=50 if control else 64))
-        got = [user for _, batch in loop for user in batch["user"].to_pylist()][:100]
+        got = [user for _, batch in skipping(loop) for user in batch["user"].to_pylist()][:100]
     changed = sum(int(each) != user for each, user in zip(got, users, strict=True))
     print(f"expected: Monday's 100 ids\nseen: {changed} are changed, {len(set(got))} are distinct")
     return changed > 0

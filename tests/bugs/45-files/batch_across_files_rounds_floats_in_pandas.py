@@ -11,6 +11,7 @@ import pandas as pd
 
 import paceline
 
+from skips import skipping
 from verdict import conclude, on_cluster
 
 
@@ -21,7 +22,7 @@ def main(job, scratch, control):
     with paceline.connect(job) as worker:
         files = paceline.FilePass("sales", scratch, batch=2 if control else 4, shuffle=None)
         loop = worker.steps(files)
-        got = [it for _, batch in loop for it in batch.to_pandas()["amount"].tolist()]
+        got = [it for _, batch in skipping(loop) for it in batch.to_pandas()["amount"].tolist()]
     print(f"{amounts} have become {got}")
     return got != amounts
 

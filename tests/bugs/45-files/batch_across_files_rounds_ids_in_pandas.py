@@ -12,6 +12,7 @@ import pandas as pd
 
 import paceline
 
+from skips import skipping
 from verdict import conclude, on_cluster
 
 
@@ -22,7 +23,9 @@ def main(job, scratch, control):
     pd.DataFrame({"user": tuesday}).to_parquet(scratch / "tuesday.parquet")
     with paceline.connect(job) as worker:
         loop = worker.steps(paceline.FilePass("clicks", scratch, batch=4 if control else 8))
-        got = [int(user) for _, batch in loop for user in batch.to_pandas()["user"].dropna()]
+        got = [
+            int(user) for _, batch in skipping(loop) for user in batch.to_pandas()["user"].dropna()
+        ]
     print(f"{len(users)} distinct ids have become {len(set(got))}")
     return got != users
 

@@ -15,6 +15,7 @@ import pandas as pd
 
 import paceline
 
+from skips import skipping
 from verdict import conclude, on_cluster
 
 
@@ -25,7 +26,9 @@ def main(job, scratch, control):
         frame.astype({"day": "Int64"}).to_parquet(scratch, partition_cols=["day"])
         right += [day * 1000 + ad for ad in range(rows)]
     with paceline.connect(job) as worker:
-        for _, batch in worker.steps(paceline.FilePass("ads", scratch, batch=4 if control else 3)):
+        for _, batch in skipping(
+            worker.steps(paceline.FilePass("ads", scratch, batch=4 if control else 3))
+        ):
             frame = batch.to_pandas()
             keys = (frame["day"] * 1000 + frame["ad"]).tolist()
             print(frame["day"].dtype, keys)

@@ -12,6 +12,7 @@ import pandas as pd
 
 import paceline
 
+from skips import skipping
 from verdict import conclude, need, on_cluster
 
 
@@ -23,7 +24,7 @@ def main(job, scratch, control):
         need(pd.read_parquet(path).index.tolist() == list(users), "pandas reads the ids")
     with paceline.connect(job) as worker:
         loop = worker.steps(paceline.FilePass("users", scratch, batch=4, shuffle=1))
-        pairs = [pair for _, batch in loop for pair in batch.to_pandas()["copy"].items()]
+        pairs = [pair for _, batch in skipping(loop) for pair in batch.to_pandas()["copy"].items()]
     print("each row's index, and its real id:", pairs)
     return any(index != real for index, real in pairs)
 

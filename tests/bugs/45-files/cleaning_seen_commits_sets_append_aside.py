@@ -18,6 +18,7 @@ from deltalake import DeltaTable, write_deltalake
 
 import paceline
 
+from skips import skipping
 from verdict import conclude, need, on_cluster
 
 
@@ -25,7 +26,8 @@ def main(job, scratch, control):
     def train():
         with paceline.connect(job) as worker:
             return sum(
-                len(batch) for _, batch in worker.steps(paceline.TablePass("clicks", scratch, 64))
+                len(batch)
+                for _, batch in skipping(worker.steps(paceline.TablePass("clicks", scratch, 64)))
             )
 
     expired = {"delta.logRetentionDuration": "interval 0 seconds"}

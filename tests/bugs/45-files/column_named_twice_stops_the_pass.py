@@ -16,6 +16,7 @@ import pyarrow.parquet as pq
 
 import paceline
 
+from skips import skipping
 from verdict import conclude, on_cluster
 
 
@@ -30,8 +31,8 @@ def main(job, scratch, control):
     for _ in range(2):
         with paceline.connect(job) as worker:
             try:
-                for _, batch in worker.steps(
-                    paceline.FilePass("clicks", scratch, 64, columns=["id", "time"])
+                for _, batch in skipping(
+                    worker.steps(paceline.FilePass("clicks", scratch, 64, columns=["id", "time"]))
                 ):
                     trained.update(batch["id"].to_pylist())
             except KeyError as error:

@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 import paceline
 
 import verdict
+from skips import skipping
 
 
 def main(job, scratch, control):
@@ -19,7 +20,10 @@ def main(job, scratch, control):
         (scratch / name).mkdir()
         pq.write_table(pa.table({"id": range(3)}), scratch / name / "a.parquet")
         with paceline.connect(job) as worker:
-            return sum(len(it) for _, it in worker.steps(paceline.FilePass("p", scratch / name, 8)))
+            return sum(
+                len(it)
+                for _, it in skipping(worker.steps(paceline.FilePass("p", scratch / name, 8)))
+            )
 
     verdict.need(train("day=0" if control else "base") == 3, "the first loop")
     print("expected: [3, 3, 3]\nseen:", rows := [train(f"day={day}") for day in (1, 2, 3)])

@@ -17,6 +17,7 @@ import pyarrow.parquet as pq
 import paceline
 
 import verdict
+from skips import skipping
 
 
 def main(job, folder, control):
@@ -32,7 +33,7 @@ def main(job, folder, control):
         try:
             with paceline.connect(job) as worker:
                 files = paceline.FilePass("p", folder, 64, columns=columns, drop_last=True)
-                for _, batch in worker.steps(files):
+                for _, batch in skipping(worker.steps(files)):
                     sizes.append(len(batch))
         except paceline.InvalidArgument as error:
             print("refused:", error)

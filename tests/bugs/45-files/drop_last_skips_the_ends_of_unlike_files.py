@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 import paceline
 
 import verdict
+from skips import skipping
 
 
 def main(job, folder, control):
@@ -22,7 +23,7 @@ def main(job, folder, control):
     def sizes(drop_last):
         with paceline.connect(job) as worker:
             loop = worker.steps(paceline.FilePass("clicks", folder, 8, drop_last=drop_last))
-            return [len(batch) for _, batch in loop]
+            return [len(batch) for _, batch in skipping(loop)]
 
     try:
         return sizes(drop_last=True) != [8] * 3 or not control

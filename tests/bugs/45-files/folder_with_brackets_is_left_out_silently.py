@@ -18,6 +18,7 @@ import os
 import paceline
 
 import verdict
+from skips import skipping
 
 
 def main(job, folder, control):
@@ -30,7 +31,7 @@ def main(job, folder, control):
     try:
         with paceline.connect(job) as worker:
             files = paceline.FilePass("clicks", [f"{place}/*.gz" for place in places], batch=50)
-            rows = sum(len(batch) for _, batch in worker.steps(files))
+            rows = sum(len(batch) for _, batch in skipping(worker.steps(files)))
     except paceline.InvalidArgument as error:
         print("refused:", error)
         return False

@@ -15,6 +15,7 @@ import pyarrow.parquet as pq
 import paceline
 
 import verdict
+from skips import skipping
 
 OLD, NEW, KEY, VALUE = (
     ("day=1", "day=1/hour=2", "hour", 2)
@@ -36,12 +37,12 @@ def main(job, folder, control):
         move()
     files = paceline.FilePass("clicks", folder, 10)
     with paceline.connect(job) as worker:
-        for _ in worker.steps(files):
+        for _ in skipping(worker.steps(files)):
             break
     if not control:
         move()
     with paceline.connect(job) as worker:
-        rows = [row for _, batch in worker.steps(files) for row in batch.to_pylist()]
+        rows = [row for _, batch in skipping(worker.steps(files)) for row in batch.to_pylist()]
     seen = [row.get(KEY) for row in rows if row["id"] >= 100]
     print(f"expected: 30 rows of b with {KEY} {VALUE}\nseen: {len(seen)} with {set(seen)}")
     return seen != [VALUE] * 30

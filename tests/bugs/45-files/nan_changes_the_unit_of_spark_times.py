@@ -18,6 +18,7 @@ import pyarrow.parquet as pq
 import paceline
 
 import verdict
+from skips import skipping
 
 
 def main(job, scratch, control):
@@ -27,7 +28,9 @@ def main(job, scratch, control):
     pq.write_table(rows, scratch / "part-0.parquet", row_group_size=1, **as_spark)
     with paceline.connect(job) as worker:
         loop = worker.steps(paceline.FilePass("clicks", scratch, batch=1))
-        numbers = [batch.flatten()["click.at"].cast(pa.int64())[0].as_py() for _, batch in loop]
+        numbers = [
+            batch.flatten()["click.at"].cast(pa.int64())[0].as_py() for _, batch in skipping(loop)
+        ]
     print(f"expected: one instant is one number in each batch\nseen: {numbers}")
     return len(set(numbers)) > 1
 

@@ -12,6 +12,7 @@ from deltalake import DeltaTable, write_deltalake
 import paceline
 
 import verdict
+from skips import skipping
 
 
 def main(job, scratch, control):
@@ -22,7 +23,7 @@ def main(job, scratch, control):
             loop = worker.steps(
                 paceline.TablePass("clicks", table, 64, skip_changes=True, **options)
             )
-            return sorted({day for _, batch in loop for day in batch["day"].to_pylist()})
+            return sorted({day for _, batch in skipping(loop) for day in batch["day"].to_pylist()})
 
     def live(day):
         rows = pa.table({"id": range(10 * day, 10 * day + 10), "day": [day] * 10})

@@ -15,6 +15,7 @@ import pyarrow.parquet as pq
 import paceline
 
 import verdict
+from skips import skipping
 
 
 def main(job, scratch, control):
@@ -29,7 +30,7 @@ def main(job, scratch, control):
         inodes.add((folder / "blob.parquet").stat().st_ino)
         with paceline.connect(job) as worker:
             loop = worker.steps(paceline.FilePass("clicks", table, 8))
-            days += [batch["day"][0].as_py() for _, batch in loop]
+            days += [batch["day"][0].as_py() for _, batch in skipping(loop)]
         shutil.rmtree(folder)
     verdict.need(len(inodes) < 6, "an inode is used again")
     print("expected: days 1 to 6\nseen:", days)

@@ -26,6 +26,7 @@ from deltalake.transaction import AddAction
 
 import paceline
 
+from skips import skipping
 from verdict import conclude, need, on_cluster
 
 
@@ -35,8 +36,8 @@ def main(job, scratch, control):
             try:
                 return sum(
                     len(b)
-                    for _, b in worker.steps(
-                        paceline.TablePass("clicks", scratch, 64, skip_changes=True)
+                    for _, b in skipping(
+                        worker.steps(paceline.TablePass("clicks", scratch, 64, skip_changes=True))
                     )
                 )
             except paceline.InvalidArgument as error:

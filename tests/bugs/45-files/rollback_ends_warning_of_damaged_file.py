@@ -22,6 +22,7 @@ import pyarrow.parquet as pq
 
 import paceline
 
+from skips import skipping
 from verdict import conclude, need, on_cluster
 
 
@@ -29,7 +30,11 @@ def main(job, scratch, control):
     def train():
         with paceline.connect(job) as worker:
             list(
-                worker.steps(paceline.FilePass("clicks", scratch / "data", batch=64, wait=math.inf))
+                skipping(
+                    worker.steps(
+                        paceline.FilePass("clicks", scratch / "data", batch=64, wait=math.inf)
+                    )
+                )
             )
 
     def warns():

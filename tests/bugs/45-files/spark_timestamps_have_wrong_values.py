@@ -27,6 +27,7 @@ from deltalake.transaction import AddAction
 
 import paceline
 
+from skips import skipping
 from verdict import conclude, need, on_cluster
 
 UNITS, FILES = "--units" in sys.argv, "--files" in sys.argv
@@ -49,7 +50,7 @@ def main(job, scratch, control):
     source = (paceline.FilePass if FILES else paceline.TablePass)("ads", scratch, batch=3)
     with paceline.connect(job) as worker:
         try:
-            columns = [batch["until"] for _, batch in worker.steps(source)]
+            columns = [batch["until"] for _, batch in skipping(worker.steps(source))]
         except paceline.InvalidArgument as error:
             print("refused:", error)
             return False

@@ -16,6 +16,7 @@ from torch.utils.data import DataLoader, Dataset
 import paceline
 
 import verdict
+from skips import skipping
 
 KNOWN = [ad for ad in range(100) if verdict.CONTROL or ad != 35]
 
@@ -34,7 +35,7 @@ def main(job, _, control):
             Ads(), batch_sampler=paceline.Pass("epoch 0", 100, 10, fingerprint="ads")
         )
         try:
-            items = sum(len(batch) for _, batch in worker.steps(loader))
+            items = sum(len(batch) for _, batch in skipping(worker.steps(loader)))
         except Exception as error:
             verdict.need(not control, error)
             print("raised:", repr(error))

@@ -25,6 +25,7 @@ from deltalake import write_deltalake
 
 import paceline
 
+from skips import skipping
 from verdict import conclude, on_cluster
 
 
@@ -40,7 +41,7 @@ def main(job, scratch, control):
     write_deltalake(scratch, rows(2, True), mode="append", schema_mode="merge")
     with paceline.connect(job) as worker:
         loop = worker.steps(paceline.TablePass("clicks", scratch, batch=64))
-        layouts = [batch.flatten().column_names for _, batch in loop]
+        layouts = [batch.flatten().column_names for _, batch in skipping(loop)]
     print(f"expected: the same columns in each batch\nseen: {layouts}")
     return layouts[0] != layouts[1]
 

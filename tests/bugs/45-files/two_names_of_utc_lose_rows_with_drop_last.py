@@ -18,6 +18,7 @@ import pyarrow.parquet as pq
 import paceline
 
 import verdict
+from skips import skipping
 
 
 def main(job, folder, control):
@@ -27,7 +28,7 @@ def main(job, folder, control):
         pq.write_table(pa.table({"at": times}), folder / f"{at}.parquet")
     with paceline.connect(job) as worker:
         loop = worker.steps(paceline.FilePass("clicks", folder, 8, drop_last=True))
-        sizes = [len(batch) for _, batch in loop]
+        sizes = [len(batch) for _, batch in skipping(loop)]
     print("expected batches of [8, 8, 8], seen:", sizes)
     return sum(sizes) < 24
 

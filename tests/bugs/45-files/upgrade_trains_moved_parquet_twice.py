@@ -24,6 +24,7 @@ from deltalake import DeltaTable
 import paceline
 
 import verdict
+from skips import skipping
 
 FORMATS = Path(__file__).parents[2] / "formats"
 sys.path.append(str(FORMATS))
@@ -48,7 +49,7 @@ def move(job, control):
     def train(columns):
         with paceline.connect(job) as worker:
             data = paceline.FilePass("clicks", "clicks", 50, columns=columns)
-            return sum(len(batch) for _, batch in worker.steps(data))
+            return sum(len(batch) for _, batch in skipping(worker.steps(data)))
 
     put("clicks/state=new/monday.parquet", table(0, 100))
     verdict.need(train(["id"] if control else None) == 100, "the first loop trains all rows")

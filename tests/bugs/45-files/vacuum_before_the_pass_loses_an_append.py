@@ -11,6 +11,7 @@ from deltalake import DeltaTable, write_deltalake
 import paceline
 
 import verdict
+from skips import skipping
 
 
 def main(job, table, control):
@@ -20,7 +21,7 @@ def main(job, table, control):
         """Returns its error."""
         try:
             with paceline.connect(job) as worker:
-                for _, batch in worker.steps(paceline.TablePass("clicks", table, 8)):
+                for _, batch in skipping(worker.steps(paceline.TablePass("clicks", table, 8))):
                     trained.extend(batch["id"].to_pylist())
         except paceline.InvalidArgument as error:
             print("refused:", error)

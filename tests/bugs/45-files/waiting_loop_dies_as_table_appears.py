@@ -24,6 +24,7 @@ from deltalake import write_deltalake
 
 import paceline
 
+from skips import skipping
 from verdict import conclude, on_cluster
 
 
@@ -43,7 +44,9 @@ def main(job, scratch, control):
     with paceline.connect(job) as worker:
         threading.Thread(target=write).start()
         try:
-            for _, batch in worker.steps(paceline.TablePass("clicks", table, batch=64, wait=12)):
+            for _, batch in skipping(
+                worker.steps(paceline.TablePass("clicks", table, batch=64, wait=12))
+            ):
                 trained += len(batch)
         except paceline.InvalidArgument as raised:
             error = raised

@@ -21,6 +21,7 @@ import pyarrow.parquet as pq
 
 import paceline
 
+from skips import skipping
 from verdict import conclude, on_cluster
 
 
@@ -36,7 +37,7 @@ def main(job, scratch, control):
             break
     got = Counter()
     with paceline.connect(job) as worker:
-        for _, batch in worker.steps(paceline.FilePass("clicks", scratch, batch=64)):
+        for _, batch in skipping(worker.steps(paceline.FilePass("clicks", scratch, batch=64))):
             got.update(
                 (row["id"] // 1000, row.get("day", "no column")) for row in batch.to_pylist()
             )

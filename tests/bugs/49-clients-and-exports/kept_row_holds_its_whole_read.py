@@ -17,6 +17,7 @@ import resource
 
 import paceline
 
+from skips import skipping
 from verdict import CONTROL, conclude
 
 
@@ -28,7 +29,7 @@ def main():
     with paceline.local_cluster(1, replicas=1) as job, paceline.connect(job) as worker:
         tower, ads = worker.dense("tower", 2_000_000), worker.sparse("ads", 16)
         kept, before = [], peak_mb()
-        for step, _ in worker.steps(range(100)):
+        for step, _ in skipping(worker.steps(range(100))):
             row = step.read({tower: None, ads: [7]})[ads]
             kept.append(row.copy() if CONTROL else row)
         grown = peak_mb() - before

@@ -17,6 +17,7 @@ from backfills import trains_a_backfill
 import paceline
 
 import verdict
+from skips import skipping
 
 FORMATS = Path(__file__).parents[2] / "formats"
 sys.path.append(str(FORMATS))
@@ -39,7 +40,7 @@ def move(job, control):
     def train(columns):
         with paceline.connect(job) as worker:
             data = paceline.FilePass("clicks", "clicks", 50, columns=columns)
-            return sum(len(batch) for _, batch in worker.steps(data))
+            return sum(len(batch) for _, batch in skipping(worker.steps(data)))
 
     put("clicks/state=new/monday.parquet", table(0, 100))
     verdict.need(train(None) == 100, "the first loop trains all rows")

@@ -5,7 +5,6 @@ That loop must be refused.
 --control gives both loops the same iter(loader), and trains every batch.
 """
 
-
 import paceline
 
 from verdict import CONTROL, conclude

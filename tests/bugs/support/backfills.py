@@ -4,19 +4,21 @@ from deltalake import DeltaTable
 
 import paceline
 
+from skips import skipping
+
 
 def rows_of(job, name, table, **options):
     """Trains the pass, and returns its rows."""
     with paceline.connect(job) as worker:
         loop = worker.steps(paceline.TablePass(name, table, 256, **options))
-        return [row for _, batch in loop for row in batch.to_pylist()]
+        return [row for _, batch in skipping(loop) for row in batch.to_pylist()]
 
 
 def is_refused(job, name, table, **options):
     """Whether the pass stops before it gives a row, and names both ways to go on."""
     try:
         with paceline.connect(job) as worker:
-            for _, batch in worker.steps(paceline.TablePass(name, table, 256, **options)):
+            for _, batch in skipping(worker.steps(paceline.TablePass(name, table, 256, **options))):
                 print(f"the pass went on with {len(batch)} rows")
                 return False
     except paceline.InvalidArgument as error:

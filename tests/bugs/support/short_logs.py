@@ -4,6 +4,8 @@ import os
 
 import paceline
 
+from skips import skipping
+
 
 def put(path, rows):
     """The file is old, so it need not rest."""
@@ -14,7 +16,7 @@ def put(path, rows):
 def train(job, folder):
     with paceline.connect(job) as worker:
         loop = worker.steps(paceline.FilePass("p", folder, 500))
-        return sorted(int(line) for _, lines in loop for line in lines)
+        return sorted(int(line) for _, lines in skipping(loop) for line in lines)
 
 
 def awaits_admit(job, path, rows):
