@@ -28,6 +28,9 @@ class Run:
     """`name` is "" for the job's unnamed run."""
 
     def __init__(self, records: Records, name: str, resume: bool, takes_over: bool) -> None:
+        for option, given in ("resume", resume), ("takes_over", takes_over):
+            if not isinstance(given, bool):
+                raise InvalidArgument(f"{option} must be True or False, not {given!r}")
         self._records, self.name, self.resume, self._takes_over = records, name, resume, takes_over
         self._session = records.worker._session
         self._list = _LISTS[self._session % len(_LISTS)]
@@ -228,11 +231,14 @@ class Run:
         """The pass under the name that it has in this run. The run's first choice stands."""
         records, label = self._records, f"pass {given.name!r}"
         record, latest = self.scoped(f"name of {label}"), f"latest run of {label}"
+        # Asked first, since a worker of this run writes the records before it takes a step.
+        has_steps = records.worker._pass_count(given.name, records.timeout).saved > 0
 
         def plan() -> list[Atom]:
             found, name = records.get(latest), records.get(record)
-            if name is None:
-                name = given.name if found is None else self._name_after(found, given)
+            if name is None:  # One that has no record yet is from before the job had runs.
+                last = found or ({"run": "", "name": given.name} if has_steps else None)
+                name = given.name if last is None else self._name_after(last, given)
             own = {"run": self.name, "name": name}
             return [] if found == own else records.atoms(record, name) + records.atoms(latest, own)
 

@@ -71,7 +71,7 @@ class Comparison:
 
     def require_no_refusal(self) -> None:
         """The worker that finds a difference tells the others, which would wait for it."""
-        found = self._records.get(self._record)
+        found = None if self._is_first else self._records.get(self._record)
         if found and found["refusal"] not in (None, self._known_refusal):
             raise refusal(*found["refusal"][1:])
 
