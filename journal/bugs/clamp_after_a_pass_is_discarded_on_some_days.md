@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [runs, verdicts and reads](../adapter-runs-and-verdicts.md).
+
 # A clamp after a pass is discarded on some days
 
 **Open.** It is what [a fix](daily_clamp_after_a_finished_pass_is_discarded.md) has left.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [runs, verdicts and reads](../adapter-runs-and-verdicts.md).
+
 # A daily clamp after pretraining is refused
 
 **Found by** an independent test of the fix to the places of edits. It is open. Release 0.8.0 ran the script rightly.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [runs, verdicts and reads](../adapter-runs-and-verdicts.md).
+
 # An edit under the name of an unended day is discarded
 
 **Found by** its authors, who had noted it as a limit. It is open.

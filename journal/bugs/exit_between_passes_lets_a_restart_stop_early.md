@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [runs, verdicts and reads](../adapter-runs-and-verdicts.md).
+
 # An exit between passes lets a restart stop early
 
 **Open.** It was found while fixing [the same after a kill](restart_with_no_block_stops_early.md). Release 0.8.0 has it too.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [runs, verdicts and reads](../adapter-runs-and-verdicts.md).
+
 # A kill on a later day gets the manual's clamp refused
 
 **Open.** Found by an independent test of the fixes. A daily script passes its finished pretraining, clamps, and trains files. Once one day has ended well, a restart amid a later day is refused, and so is a late worker. 0.8.0 ran it.

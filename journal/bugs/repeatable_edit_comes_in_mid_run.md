@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [runs, verdicts and reads](../adapter-runs-and-verdicts.md).
+
 # A repeatable edit comes in the middle of a run
 
 **Found by** reading the adapter's code. It is open.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [runs, verdicts and reads](../adapter-runs-and-verdicts.md).
+
 # A restart judges clamped weights
 
 **Found by** an independent test of the adapter. It is open. After an early stop and a clamp, the restart trains further epochs. With a clamp in each epoch, it saves a wrong score.

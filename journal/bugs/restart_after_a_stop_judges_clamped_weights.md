@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [runs, verdicts and reads](../adapter-runs-and-verdicts.md).
+
 # A restart after a stop judges clamped weights
 
 **Found by** its authors, who had noted it as a limit. A run that had stopped after two epochs trained two more.

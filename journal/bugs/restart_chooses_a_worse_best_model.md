@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [runs, verdicts and reads](../adapter-runs-and-verdicts.md).
+
 # A restart chooses a worse best model
 
 **Open.** It was found while fixing [the early stop](k18_restart_stops_early_on_the_newest_weights.md), and has the same cause.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [runs, verdicts and reads](../adapter-runs-and-verdicts.md).
+
 # A restart validates part of a scoring pass
 
 An independent test of the clients found it. An epoch validates over a `Pass` with `skip()`, and is killed. The restart scores only the rest, or nothing, and `state` keeps that loss. **Open.**

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [runs, verdicts and reads](../adapter-runs-and-verdicts.md).
+
 # A restarted rank's own pass after a clamp is refused
 
 **Open.** Found by an independent test of the fixes for 0.9.0. A rank's restart is refused if it died between a repeatable edit after `epochs()` and a pass of its own.

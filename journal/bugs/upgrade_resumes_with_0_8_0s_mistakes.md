@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [runs, verdicts and reads](../adapter-runs-and-verdicts.md).
+
 # A run of 0.8.0 is resumed with that release's mistakes
 
 **Found by** an independent test of the upgrade. It is open.

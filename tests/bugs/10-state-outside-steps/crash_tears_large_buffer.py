@@ -28,7 +28,8 @@ class Model(nn.Module):
 def trainer(job, saving, is_watched, results):
     model, worker = Model(), paceline.connect(job)
     try:
-        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=0.1), model, worker, rank=0)
+        inner = torch.optim.SGD(model.parameters(), lr=0.1)
+        optimizer = pt.Optimizer(inner, model, worker, rank=0, run="day")
     except paceline.Error as error:
         return results.put(str(error))
     if results is not None:

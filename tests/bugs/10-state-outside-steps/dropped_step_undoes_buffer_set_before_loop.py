@@ -21,7 +21,7 @@ def script(job):
     model.register_buffer("temperature", torch.ones(()))
     optimizer = torch.optim.SGD(model.parameters(), lr=1)
     if job:
-        optimizer = pt.Optimizer(optimizer, model, paceline.connect(job, name="w"))
+        optimizer = pt.Optimizer(optimizer, model, paceline.connect(job, name="w"), run="day")
     for epoch in range(2):
         with optimizer.editing(f"epoch {epoch}") if job else contextlib.nullcontext():
             model.temperature.fill_(10**epoch)

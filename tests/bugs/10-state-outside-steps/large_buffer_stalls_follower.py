@@ -47,7 +47,7 @@ def server(job, ready, done, results):
 
 def trainer(job, started, ready, done):
     model, worker = Model(), paceline.connect(job)
-    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=0.1), model, worker)
+    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=0.1), model, worker, run="day")
     started.set()
     wait(ready)
     for turn in range(6):

@@ -1,13 +1,10 @@
-"""A daily script passes its finished pretraining, clamps in editing(repeatable=True), and trains
-the day's own batches in a loop that it leaves by `break`. With --scoring it scores in steps(), and
-then trains the day's pass. From the second day on, the clamp is discarded with no error.
+"""A daily script passes its finished pretraining, clamps, and trains the day's own batches in a
+loop that it leaves by `break`. From the second day on, the clamp is discarded.
 
-The control has no pass above the clamp.
-Promise: docs/pytorch.md of 0.8.0: repeatable edits are always written
-Cause: only a launch that has ended its files or own batches tells a new day from a restart.
-Kind: lost data (an edit), in silence
+With --scoring it scores in a pause, and then trains the day's pass. The control has no pretraining.
+Promise: docs/pytorch.md: an edit outside epochs is made once in each run
+Kind: lost data, in silence
 """
-# Open: a restart makes the same calls.
 # Variants: --scoring
 
 import sys

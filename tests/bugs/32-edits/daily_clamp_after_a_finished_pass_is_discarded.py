@@ -1,11 +1,9 @@
-"""A daily script passes its finished pretraining, clamps in editing(repeatable=True), and trains
-the day's own batches, or with --files the new files. From the second day on, the clamp is discarded
-with no error. 0.8.0 ran the script rightly. A refusal passes if it has changed nothing.
+"""A daily script passes its finished pretraining, clamps, and trains the day's own batches, or with
+--files the new files. From the second day on, the clamp is discarded.
 
-The control has no pass above the clamp.
-Promise: docs/pytorch.md of 0.8.0: repeatable edits are always written
-Cause: own batches and files after such an edit were always taken for a restart's.
-Kind: lost data (an edit), in silence
+The control has no pretraining.
+Promise: docs/pytorch.md: an edit outside epochs is made once in each run
+Kind: lost data, in silence
 """
 # Variants: --files
 

@@ -1,50 +1,38 @@
-"""A daily script with its own batches makes an edit under yesterday's name. Yesterday's launch did
-not close its worker, so today's edit is discarded with no error.
+"""A daily script with its own batches begins with an edit. Yesterday's launch did not close its
+worker, so today's edit is discarded. With no run=, the first launch must be refused.
 
-With --break, yesterday's closes, but has left its loop early. In the control it ends its loop and
-closes, and today's is refused.
+With --break, yesterday's closes, but has left its loop early. The control ends its loop and closes.
+Promise: docs/pytorch.md: an edit outside epochs is made once in each run
 Kind: wrong answer
-Needs: plain use
-Promise: docs/pytorch.md, first lines: one process's result, or an error
-Cause: python/paceline/torch/state/reruns.py takes today's launch for a restart.
 """
-# Open: a launch that is killed or preempted there, and its restart, make the same calls.
 # Variants: --break
 
 import sys
 
-import torch
+from one_weight import Script, is_refused, is_wrong
 
 import paceline
-import paceline.torch as pt
 
 import verdict
 
 
-def launch(job, end):
-    model, worker = torch.nn.ParameterList([torch.zeros(1)]), paceline.connect(job, "trainer")
-    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
-    with optimizer.editing("decay"):
-        model[0].data.mul_(0.5)
-    for item in optimizer.steps(range(8 if end == "break" else 4)):
-        (-model[0]).backward()
-        optimizer.step()
+def day(job, run, end="close"):
+    script = Script(paceline.connect(job, "trainer"), run=run)
+    script.scale(0.5)
+    for item in script.optimizer.steps(range(8 if end == "break" else 4)):
+        script.step()
         if (end, item) == ("break", 3):
             break
     if end != "no close":
-        worker.close()
+        script.worker.close()
 
 
-def main(job, _, control):
-    launch(job, "close" if control else "break" if "--break" in sys.argv else "no close")
-    try:
-        launch(job, "close")
-    except paceline.InvalidArgument as error:
-        print("refused:", error)
-        return False
-    got = paceline.observe(job).read({"0": None})["0"].item()
-    print("PyTorch: 6.0; the job:", got)
-    return got != 6
+def main(job, scratch, control):
+    if not is_refused("run=", day, job, ""):
+        return True
+    day(job, "monday", "close" if control else "break" if "--break" in sys.argv else "no close")
+    day(job, "tuesday")
+    return is_wrong(job, 6)
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

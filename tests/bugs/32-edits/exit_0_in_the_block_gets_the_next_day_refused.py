@@ -1,37 +1,25 @@
-"""A daily script with a clamp at its top finishes its pass, and calls sys.exit(0) within `with
-paceline.connect()`. The next day's run is refused, and so is every second one after it.
+"""A daily script finishes its pass, and calls sys.exit(0) within `with paceline.connect()`. The
+next day's run is refused as if that one were unfinished.
 
-The control leaves the block at its end. Older versions run every day. With --in-handler the
-script ends normally, but was called from an `except` clause.
-Kind: broken promise (an error where it should work)
-Needs: plain use
-Promise: A1 and A29 (docs/pytorch.md, Edits)
-Cause: python/paceline/torch/state/sequels.py:Sequels.end leaves the note of a finished pass to
-  close(). Worker.__exit__ takes SystemExit(0) for a crash, and Sequels.settle takes any
-  sys.exc_info() for one.
+With --in-handler the script ends normally, but was called from an `except` clause. The control
+leaves the block at its end.
+Promise: docs/pytorch.md: an edit outside epochs is made once in each run
+Kind: needless error
 """
 # Variants: --in-handler
 
 import contextlib
 import sys
 
-import torch
-
-import paceline
-import paceline.torch as pt
+from one_weight import is_wrong, launch
 
 import verdict
 
 
-def launch(job, day, exits):
-    with contextlib.suppress(SystemExit), paceline.connect(job, "trainer") as worker:
-        model = torch.nn.ParameterList([torch.zeros(6)])
-        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
-        with optimizer.editing(repeatable=True):
-            model[0].data.clamp_(max=1)
-        for item in optimizer.steps(paceline.Pass(day, 6, 1, fingerprint=day)):
-            (-model[0][item]).backward()
-            optimizer.step()
+def day(job, name, exits=False):
+    with contextlib.suppress(SystemExit), launch(job, "trainer", run=name) as script:
+        script.clamp(1)
+        script.train_pass(name, 6)
         if exits:
             sys.exit(0)
 
@@ -41,15 +29,11 @@ def main(job, scratch, control):
         try:
             (scratch / "monday.pt").read_bytes()
         except FileNotFoundError:
-            launch(job, "monday", exits=False)
+            day(job, "monday")
     else:
-        launch(job, "monday", exits=not control)
-    try:
-        launch(job, "tuesday", exits=False)
-    except paceline.InvalidArgument as error:
-        print("refused:", error)
-        return True
-    return False
+        day(job, "monday", exits=not control)
+    day(job, "tuesday")
+    return is_wrong(job, 7)
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

@@ -1,58 +1,43 @@
-"""A script stops early by stop_job(), clamps in editing(repeatable=True), and is then restarted.
-The restart judges the last epoch again, on the clamped weights, and trains further epochs.
+"""A script stops early by stop_job(), clamps, and is then restarted. The restart judges the last
+epoch again, on the clamped weights, and trains further epochs.
 
-With --left it calls no stop_job(), but leaves each epoch's loop by `break` after its last step.
-With --control it does neither.
+With --left it leaves each epoch's loop by `break`, which must be refused in the first launch. The
+control only breaks from the epochs.
+Promise: docs/pytorch.md: a verdict's edits are committed with its state
 Kind: wrong answer
-Needs: an ordinary fault
-Promise: docs/pytorch.md: "Once the script has gone on to an edit or a step, those epochs are over
-  for good"
-Cause: a preempted script comes to the same clamp in the same way, and its epochs must go on.
 """
-
-# Open: wrong answer.
 # Variants: --left
-import contextlib
+
 import sys
 
-import torch
-
-import paceline
-import paceline.torch as pt
+from one_weight import Crash, a_pass, is_refused, is_wrong, launch
 
 import verdict
 
-LEAVES = "--left" in sys.argv and not verdict.CONTROL
-STOPS = "--left" not in sys.argv and not verdict.CONTROL
 
-
-def launch(job, crashes):
-    model, state = torch.nn.ParameterList([torch.zeros(1)]), {"scores": []}
-    with contextlib.suppress(KeyboardInterrupt), paceline.connect(job) as worker:
-        optimizer = pt.Optimizer(torch.optim.SGD(model, lr=1), model, worker)
-        for epoch in optimizer.epochs("run", 4, state):
-            for _ in optimizer.steps(paceline.Pass(f"run {epoch}", 1, 1, fingerprint="x")):
-                (-model[0].sum()).backward()
-                optimizer.step()
-                if LEAVES:
+def day(job, crashes, leaves=False):
+    with launch(job, run="day") as script:
+        for epoch in script.optimizer.epochs("run", 4, state := {"scores": []}):
+            for _ in script.optimizer.steps(a_pass(f"run {epoch}")):
+                script.step()
+                if leaves:
                     break
-            state["scores"].append(model.state_dict()["0"].item())
+            state["scores"].append(script.weight.item())
             if state["scores"][-1] >= 2:
-                if STOPS:
-                    optimizer.stop_job()
+                if not verdict.CONTROL:
+                    script.optimizer.stop_job()
                 break
-        with optimizer.editing(repeatable=True):
-            model[0].data.clamp_(max=0.5)
+        script.clamp(0.5)
         if crashes:
-            raise KeyboardInterrupt
+            raise Crash
     return state["scores"]
 
 
 def main(job, scratch, control):
-    first, second = launch(job, crashes=True), launch(job, crashes=False)
-    print(f"the scores of the first launch: {first}; of the restart: {second}")
-    verdict.need(first == [1, 2], "the first launch stops after two epochs")
-    return second != first
+    if "--left" in sys.argv and not is_refused("limit=", day, job, False, leaves=True):
+        return True
+    print(scores := [day(job, crashes=True), day(job, crashes=False)])
+    return scores != [[1, 2]] * 2 or is_wrong(job, 0.5)
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

@@ -1,51 +1,35 @@
-"""A repeatable edit at the top of an epoch is made again by a restart, in the middle of that
-epoch's pass, which changes the result.
+"""A script clamps once between each two epochs' loops, as TransE normalises its entities. A restart
+makes that edit again in the middle of a pass. At an epoch's top, the edit must be refused.
 
-The script clamps once before each epoch's loop, as TransE normalises its entities. It keeps all six
-rules, and is killed in lockstep in mid-pass.
+The control is not interrupted.
+Promise: docs/pytorch.md: a verdict's edits are committed with its state
 Kind: wrong answer
-Needs: ordinary fault
-Promise: A1 (docs/pytorch.md, first lines). Edits calls a clamp "harmless to repeat", and says that
-  it is always written.
-Cause: python/paceline/torch/state/editor.py:Editor.repeatable writes between loops even where the
-  job has begun the next loop.
 """
 
-import os
-import signal
+from one_weight import Crash, a_pass, is_refused, is_wrong, launch
 
-import torch
-
-import paceline
-import paceline.torch as pt
-
-import forks
 import verdict
 
 
-def launch(job, dies):
-    model = torch.nn.Linear(1, 1, bias=False)
-    torch.nn.init.zeros_(model.weight)
-    with paceline.connect(job, "trainer") as worker:
-        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
-        for epoch in optimizer.epochs("run", 2):
-            with optimizer.editing(repeatable=True):
-                model.weight.data.clamp_(max=1)
-            for at, _ in enumerate(optimizer.steps(paceline.Pass(f"epoch {epoch}", 10, batch=1))):
+def train(job, clamps_at_top=False, dies=False):
+    with launch(job) as script:
+        for epoch in script.optimizer.epochs("run", 2):
+            if clamps_at_top:
+                script.clamp(1)
+            for at, _ in enumerate(script.optimizer.steps(a_pass(f"epoch {epoch}", 10))):
                 if dies and (epoch, at) == (1, 7):
-                    os.kill(os.getpid(), signal.SIGKILL)
-                (-model.weight.sum()).backward()
-                optimizer.step()
+                    raise Crash
+                script.step()
+            if epoch == 0:
+                script.clamp(1)
 
 
-def main():
-    with paceline.local_cluster(1, replicas=1, mode="lockstep") as job:
-        forks.start(launch, job, not verdict.CONTROL).join()
-        forks.finish(forks.start(launch, job, False))
-        with paceline.observe(job) as observer:
-            got = observer.read({"weight": None})["weight"].item()
-    print("PyTorch: 11.0; the job:", got)
-    return got != 11
+def main(job, scratch, control):
+    if not is_refused("come after its loops", train, job, clamps_at_top=True):
+        return True
+    train(job, dies=not control)
+    train(job)
+    return is_wrong(job, 11)
 
 
-verdict.conclude(main)
+verdict.conclude(verdict.on_patient_cluster, main)

@@ -7,10 +7,7 @@ the scheduler by the steps that were left. A kill at the same place (the control
 result. With --plain-for, outside epochs(), the edits of all later passes are made at the stop.
 Kind: wrong answer
 Needs: ordinary fault
-Promise: A1, A25, A36 and A45 (docs/pytorch.md, Edits and rule 6)
-Cause: python/paceline/torch/state/editor.py:Editor.named does not look at worker.stopped, though
-  Course._end_epoch leaves such an epoch open and Epochs.before_steps drops its other verdicts.
-  Epochs.enter_edit then loads the schedule as of the stop.
+Promise: docs/pytorch.md: a verdict's edits are committed with its state
 """
 # Variants: --plain-for
 
@@ -34,7 +31,7 @@ def train(worker=None, stops=False):
     optimizer, epochs = torch.optim.SGD(model.parameters(), lr=1), range(3)
     scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.95)
     if worker:
-        optimizer = pt.Optimizer(optimizer, model, worker, scheduler=scheduler)
+        optimizer = pt.Optimizer(optimizer, model, worker, scheduler=scheduler, run="day")
         epochs = epochs if "--plain-for" in sys.argv else optimizer.epochs("run", 3)
     for epoch in epochs:
         data = paceline.Pass(f"epoch {epoch}", 10, batch=1, fingerprint="data")
@@ -68,7 +65,7 @@ def main():
             forks.finish(forks.start(launch, job, stops, results))
     got = results.get()
     print("(weight, steps of the scheduler): PyTorch", train(), "the job", got)
-    return got not in (None, train())
+    return got != train()
 
 
 verdict.conclude(main)

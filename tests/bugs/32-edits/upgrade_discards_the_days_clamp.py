@@ -1,57 +1,36 @@
 """A daily script passes its finished epochs(), clamps, and trains the day's pass. On the first day
-after an upgrade from 0.8.0, the clamp is discarded with no error. A refusal passes if it has
-changed nothing.
+after an upgrade from 0.8.0, the clamp is discarded, or the pretraining is done again.
 
 The control has this release on both sides.
-Promise: docs/pytorch.md of 0.8.0: repeatable edits are always written
-Cause: with no record of the loops after the edit, Sequels._add() said that any fits.
-Kind: lost data (an edit), in silence
+Promise: docs/pytorch.md: an edit outside epochs is made once in each run
+Kind: lost data, in silence
 """
 
-import contextlib
-
-import torch
 import upgrades
+from one_weight import is_refused, is_wrong, launch
 
 import paceline
-import paceline.torch as pt
+
+IS_OLD = paceline.__version__.startswith("0.8.")  # As when the job is recorded.
 
 
-@contextlib.contextmanager
-def launch(job, lr=1.0, **options):
-    model = torch.nn.ParameterList([torch.zeros(1)])
-    with paceline.connect(job) as worker:
-        yield model[0], pt.Optimizer(torch.optim.SGD(model, lr), model, worker, **options)
-
-
-def train(weight, optimizer, name):
-    """One step, which adds the rate to the weight."""
-    for _ in optimizer.steps(paceline.Pass(name, 1, 1, fingerprint=name)):
-        (-weight.sum()).backward()
-        optimizer.step()
-
-
-def day(job, number=0):
-    with launch(job) as (weight, optimizer):
-        for epoch in optimizer.epochs("pretraining", 1):
-            train(weight, optimizer, f"pretraining {epoch}")
-        with optimizer.editing(repeatable=True):
-            weight.data.clamp_(max=0.5)
-        train(weight, optimizer, f"day {number}")
-        return weight.item()
+def day(job, number=0, **choice):
+    with launch(job, **{} if IS_OLD else {"run": f"day {number}"}) as script:
+        for epoch in script.optimizer.epochs("pretraining", 1):
+            script.train_pass(f"pretraining {epoch}", **choice)
+        with script.optimizer.editing(None if IS_OLD else "clamp", repeatable=IS_OLD):
+            script.weight.data.clamp_(max=0.5)
+        script.train_pass(f"day {number}")
 
 
 def later_days(job):
-    got = []
-    try:
-        for number in 1, 2, 3:
-            got.append(day(job, number))
-    except paceline.InvalidArgument as error:
-        print("refused:", error)
-        with launch(job) as (weight, _):
-            got.append(weight.item())
-    print("each day should end at 1.5:", got)
-    return set(got) != {1.5}
+    if not is_refused("if_begun=", day, job, 1) or is_wrong(job, 1.5):
+        return True
+    for number in 1, 2, 3:
+        day(job, number, if_begun="continue")
+        if is_wrong(job, 1.5):
+            return True
+    return False
 
 
 upgrades.conclude(day, later_days, "0.8.0", "days")

@@ -1,16 +1,17 @@
-"""A run that 0.8.0 has begun is resumed with that release's mistakes, since it kept no record:
+"""A run that 0.8.0 has begun is resumed with that release's mistakes, since it kept no record. Each
+of these must be refused before the job takes anything:
 
-  (default)    Lightning's ckpt_path= over an own loader: a step scheduler stays a step behind
-  --own        in epochs(), own batches before a named edit are trained again
-  --repeatable the repeatable edit at the top is repeated amid the pass
+  (default)    Lightning's ckpt_path= over an own loader
+  --own        in epochs(), own batches before a named edit
+  --repeatable a repeatable edit at the top of a script that is amid its pass
 
-With --control this release begins the run too.
+With --control this release begins the run too, if it does not refuse that.
 Kind: wrong answer
-Promise: docs/pytorch.md: a script that keeps the rules gets one process's result through kills
+Promise: docs/pytorch.md: a script gets one process's result, or an error that says what to write
 """
-# Open: the records of 0.8.0 do not tell. CHANGELOG.md says when to upgrade.
 # Variants: --own --repeatable
 
+import re
 import subprocess
 import sys
 
@@ -82,19 +83,27 @@ with paceline.connect(sys.argv[1], name="w") as worker:
 """
 
 
+ADVICE = {"": "Do not load", "--own": "run=", "--repeatable": "editing(name)"}
+
+
 def launch(job, stage="first"):
+    """Gives its refusal, if it has one."""
     command = [sys.executable, "-c", HEAD + SCRIPTS[upgrades.VARIANT] + TAIL, job, stage]
     done = subprocess.run(command, capture_output=True, text=True)
-    verdict.need(done.returncode == 0, done.stderr)
+    refusal = re.search("(InvalidArgument|OldEpochs): (.*)", done.stderr)
+    verdict.need(not done.returncode or refusal, done.stderr)
+    return refusal[2] if done.returncode else ""
+
+
+def weight(job):
     return paceline.observe(job).read({"weight": None})["weight"].item()
 
 
 def resume(job):
-    with paceline.local_cluster(1, replicas=1, spares=0, mode="lockstep") as other:
-        whole = launch(other, "whole")
-    resumed = launch(job, "second")
-    print(f"unbroken: {whole}, resumed: {resumed}")
-    return abs(whole - resumed) > 1e-3
+    before, error = weight(job), launch(job, "second")
+    print(f"the weight went from {before} to {weight(job)}. {error}")
+    is_advised = ADVICE[upgrades.VARIANT] in error or verdict.CONTROL
+    return not (error and is_advised) or weight(job) != before
 
 
 upgrades.conclude(launch, resume, release="0.8.0", archive="resumes")

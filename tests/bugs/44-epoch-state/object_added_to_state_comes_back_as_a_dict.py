@@ -5,10 +5,7 @@ The job takes it with no error. Every later launch then fails with AttributeErro
 be finished.
 Kind: crash
 Needs: ordinary fault
-Promise: A48, A1 and A2 (docs/pytorch.md, rule 6: a value may be "an object with a state_dict()",
-  and the state may gain keys)
-Cause: python/paceline/torch/state/script_state.py:ScriptState._set puts the decoded state_dict in
-  the place of a value that was None or absent.
+Promise: docs/pytorch.md: a script gets one process's result, or an error that says what to write
 """
 
 import os

@@ -6,11 +6,7 @@ epoch 0 its best is inf, so a worse model counts as the best, and would be saved
 one. In the control it scores at the top of epoch 0.
 Kind: wrong answer
 Needs: plain use
-Promise: A47 and A1 (docs/pytorch.md, rule 6: "Of each entry, rank 0's change counts ... So rank 0
-  may validate for all")
-Cause: python/paceline/torch/state/epochs.py:Epochs.finish saves the entries of whichever worker
-  comes first, and script_state.py:ScriptState takes each worker's first values as agreed, though
-  they were never compared.
+Promise: docs/pytorch.md: all workers get rank 0's `state`
 """
 
 import torch
@@ -37,8 +33,8 @@ def work(job, rank, results):
             for epoch in optimizer.epochs(f"day {day}", 2, state):
                 if rank == epoch == 0 and verdict.CONTROL:
                     state["best"] = 0.3
-                for x in optimizer.steps([torch.ones(1)] * 2):
-                    model(x).sum().backward()
+                for _ in optimizer.steps(paceline.Pass(f"{day}, {epoch}", 6, 1)):
+                    model(torch.ones(1)).sum().backward()
                     optimizer.step()
                 if rank == 0 and state["best"] > 0.5:  # Each epoch's loss is 0.5.
                     state["best"] = 0.5

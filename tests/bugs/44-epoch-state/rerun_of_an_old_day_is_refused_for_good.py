@@ -3,13 +3,10 @@ next has Wednesday. Both end well. A repeat of Monday's task should train nothin
 close() raises, each time: the job "has not ended". The script validates nothing.
 
 In the control there is no Wednesday. With --stop there is none either, but the first launch ends
-with stop_job(). efb7aa86 and 0.8.0 refuse neither.
+with stop_job().
 Kind: broken promise (an error where it should work)
 Needs: plain use
-Promise: A1; docs/pytorch.md refuses this only "if an unfinished run has trained on from it"
-Cause: python/paceline/torch/state/skipped_passes.py:SkippedPasses.end_pass takes any step since
-  _ENDED for an unfinished run's, but a launch with one loop, or a stopped one, never writes _ENDED.
-  Since 30d765c1.
+Promise: docs/pytorch.md: what is finished under a name is skipped
 """
 # Variants: --stop
 

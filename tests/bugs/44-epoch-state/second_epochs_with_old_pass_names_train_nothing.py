@@ -7,10 +7,7 @@ the names are mended, the script still trains nothing, since those epochs are fi
 With --next-day the second epochs() is another launch's. The control names the passes apart.
 Kind: lost data (left out in silence)
 Needs: plain use
-Promise: docs/pytorch.md (a mistake "gets an InvalidArgument that says what to write, before the job
-  takes anything wrong"). The manual does say that a finished pass yields nothing.
-Cause: torch/state/progress.py:Progress._allow_finished refuses only if `ended_in[:1] == epoch[:1]`,
-  and a pass with a matching fingerprint then just ends, as for a restart.
+Promise: docs/pytorch.md: a script gets one process's result, or an error that says what to write
 """
 # Variants: --next-day
 

@@ -1,6 +1,7 @@
 """What the tests of starts, edits and epochs share."""
 
 import contextlib
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -79,8 +80,14 @@ def train(model, optimizer, batches, crash_at=None, **options):
         if index == crash_at:
             optimizer.ticket and optimizer.ticket.wait()
             raise Crash
-        model(batch).backward()
+        optimizer.backward(model(batch), len(batch))
         optimizer.step()
+
+
+def write_log(path, text):
+    """A pass takes an old file at once."""
+    path.write_text(text)
+    os.utime(path, (0, 0))
 
 
 def halve(model):

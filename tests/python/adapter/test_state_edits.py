@@ -6,6 +6,7 @@ import threading
 from functools import partial
 
 import pytest
+import state_support
 import torch
 from state_support import (
     ROWS,
@@ -15,14 +16,12 @@ from state_support import (
     in_job,
     in_threads,
     items,
-    launch,
-    on_ranks,
     roll_back,
     rows_of,
     share_of,
     train,
     until_awaited,
-    wrap,
+    write_log,
 )
 from torch import nn
 
@@ -30,9 +29,15 @@ import paceline
 import paceline.torch as pt
 from paceline.torch.state import records
 
+# An edit outside epochs needs a run.
+launch, on_ranks, wrap = (
+    partial(it, run="day")
+    for it in (state_support.launch, state_support.on_ranks, state_support.wrap)
+)
 
-def edit(model, optimizer, name=None, *, then=lambda: None, **how):
-    with optimizer.editing(name, **how):
+
+def edit(model, optimizer, name, *, then=lambda: None):
+    with optimizer.editing(name):
         halve(model)
         then()
 
@@ -50,35 +55,35 @@ def test_an_edit_on_every_rank_counts_once_and_covers_all_steps(job, mode, sourc
         seen = []
         for day in range(2):
             if rank and (mode, source) == ("async", "own"):
-                until_awaited(job, "w1")
+                until_awaited(job, "w1" if day else "2 workers")
             train(model, optimizer, batches_of(source, f"day {day}", rank))
             for turn in range(2):
                 with optimizer.editing(f"decay {turn} of day {day}") as is_in_weights:
-                    seen.append((is_in_weights, set(rows_of(model))))
+                    seen.append(None if is_in_weights else set(rows_of(model)))
                     halve(model)
         return seen, rows_of(model)
 
-    seen = [(False, {it}) for it in (1, 0.5, 1.25, 0.625)]
-    assert on_ranks(job, script) == [(seen, [0.3125] * ROWS)] * 2
-    assert in_job(job) == [0.3125] * ROWS
+    (first, rows), (second, others_rows) = on_ranks(job, script, workers=2)
+    assert [a or b for a, b in zip(first, second, strict=True)] == [{1}, {0.5}, {1.25}, {0.625}]
+    assert rows == others_rows == in_job(job) == [0.3125] * ROWS
 
 
-@pytest.mark.parametrize("source", ["pass", "own"])
-def test_a_late_ranks_block_begins_from_the_weights_at_its_loops_end(job, source):
+def test_a_late_ranks_block_in_a_verdict_begins_from_the_weights_at_its_loops_end(job):
     """As Lookahead needs, whose slow weights are each rank's own."""
-    written = [threading.Event() for _ in range(3)]
 
     def script(model, optimizer, rank):
-        slow = model.rows.weight.clone()
-        for day, event in enumerate(written):
-            train(model, optimizer, batches_of(source, f"day {day}", rank))
-            assert rank == day % 2 or event.wait(120)
-            with optimizer.editing(f"lookahead {day}") as is_in_weights, torch.no_grad():
+        slow = torch.zeros(ROWS, 1)
+        for day in optimizer.epochs("run", 3):
+            together.wait(120)
+            train(model, optimizer, items(f"day {day}"))
+            if rank == day % 2:
+                until_awaited(job, f"w{rank}")
+            with optimizer.editing("lookahead") as is_in_weights, torch.no_grad():
                 assert not is_in_weights
                 model.rows.weight.copy_(slow.lerp_(model.rows.weight, 0.5))
-            event.set()
         return slow.flatten().tolist()
 
+    together = threading.Barrier(2)
     assert on_ranks(job, script) == [[1.5] * ROWS] * 2
     assert in_job(job) == [1.5] * ROWS
 
@@ -121,31 +126,30 @@ def test_restarts_repeat_no_edit_and_lose_none(job, name):
 
 
 @pytest.mark.parametrize("source", ["pass", "own", "files"])
-def test_each_days_launch_makes_its_own_edits(job, tmp_path, source):
+def test_each_days_run_makes_its_own_edits(job, tmp_path, source):
     (folder := tmp_path / "logs").mkdir()
     for day in range(3):
-        (folder / f"{day}.txt").write_text(f"{day}\n" * 4)
+        write_log(folder / f"{day}.txt", f"{day}\n" * 4)
         data = {"pass": items(f"day {day}"), "own": [[0]] * 3}.get(source)
-        with launch(job, Tally(64), "w") as (model, optimizer):
-            for place in ("before", "after"):
-                with optimizer.editing(f"{place} day {day}"):
-                    model.mark.data.mul_(0.5)
-                for _ in optimizer.steps(data or paceline.FilePass("logs", folder, batch=1)):
-                    model([0]).backward()
-                    optimizer.step()
-                    break  # Its budget is used.
+        with launch(job, Tally(64), "w", run=f"day {day}") as (model, optimizer):
+            with optimizer.editing("before"):
+                model.mark.data.mul_(0.5)
+            for _ in optimizer.steps(data or paceline.FilePass("logs", folder, batch=1)):
+                model([0]).backward()
+                optimizer.step()
+            with optimizer.editing("after"):
+                model.mark.data.mul_(0.5)
     assert in_job(job, "mark") == [1] * 4
 
 
-def test_yesterdays_name_is_refused_after_todays_pass(job):
-    def day(name):
-        with launch(job) as (model, optimizer):
-            train(model, optimizer, items(name))
-            edit(model, optimizer, "decay")
-
-    day("monday")
-    with pytest.raises(ValueError, match="a name of its own"):
-        day("tuesday")
+def test_an_edit_outside_epochs_needs_a_run_unless_there_is_no_second_launch(job):
+    with launch(job, Tally(4), run="") as made, pytest.raises(ValueError, match="run=NAME"):
+        edit(*made, "decay")
+    with launch(job, Tally(4), run="", resume=False) as made:
+        edit(*made, "decay")
+    with pytest.raises(ValueError, match="only one"), launch(job, Tally(4), run="", resume=False):
+        pass
+    assert in_job(job) == [2] * ROWS
 
 
 def test_an_edit_that_changed_nothing_is_not_made_after_a_restart(job):
@@ -181,13 +185,13 @@ def test_an_edit_is_refused_once_others_have_begun_the_next_loop(job, source, wh
 
         if when == "before the block":
             let_begin()
-        with pytest.raises(ValueError, match=r"begun the next loop. Run it on every worker"):
+        with pytest.raises(ValueError, match=r"gone on without it. Run it on every worker"):
             edit(model, optimizer, "mine", then=let_begin)
         is_refused.set()
 
-    with launch(job, Tally(4)) as (_, optimizer), optimizer.editing("so that no rank replaces it"):
+    with launch(job, Tally(4), run="first") as (_, optimizer), optimizer.editing("keep the start"):
         pass
-    on_ranks(job, script)
+    on_ranks(job, script, workers=2)
     assert in_job(job) == [5 + (source != "none")] * ROWS
 
 
@@ -198,26 +202,62 @@ def test_an_edit_erases_no_step_that_is_saved_during_its_block(job):
 
     paceline.set_mode("async", job)
     with launch(job, Tally(4)) as (model, optimizer):
-        with pytest.raises(ValueError, match="trained meanwhile"):
+        with pytest.raises(ValueError, match="changed the weights"):
             edit(model, optimizer, "decay", then=step_elsewhere)
         assert rows_of(model) == in_job(job) == [5] + [4] * (ROWS - 1)
 
 
-@pytest.mark.parametrize("is_same_row", [False, True])
-def test_edits_under_other_names_never_undo_each_other(job, is_same_row):
+def test_edits_under_other_names_never_undo_each_other(job):
     both_in, first_done = threading.Barrier(2), threading.Event()
 
     def script(model, optimizer, rank):
-        refusal = pytest.raises(ValueError, match="the same weights")
-        refusal = refusal if rank and is_same_row else contextlib.nullcontext()
-        with refusal, optimizer.editing(f"of rank {rank}"):
-            model.rows.weight.data[0 if is_same_row else rank] += 1 + rank
+        refusal = pytest.raises(ValueError, match="under one name")
+        with refusal if rank else contextlib.nullcontext(), optimizer.editing(f"of rank {rank}"):
+            model.rows.weight.data[0] += 1 + rank
             both_in.wait(120)
             assert not rank or first_done.wait(120)
         first_done.set()
 
     on_ranks(job, script)
-    assert in_job(job)[:2] == [1, 0 if is_same_row else 2]
+    assert in_job(job)[:2] == [1, 0]
+
+
+@pytest.mark.parametrize("in_epochs", [False, True])
+@pytest.mark.parametrize("assigned", ["before it", "in it", "elsewhere"])
+def test_an_edit_undoes_no_assignment(job, assigned, in_epochs):
+    def assign_if(is_due, table="mark", size=4):
+        if is_due:
+            with paceline.connect(job) as other:
+                other.assign({table: [8] * size})
+
+    def script():
+        for _ in optimizer.epochs("run", 1) if in_epochs else [0]:
+            train(model, optimizer, items("day"))
+            assign_if(assigned == "before it")
+            with optimizer.editing("decay"):
+                model.mark.data[0] *= 0.5
+                assign_if(assigned == "in it")
+                assign_if(assigned == "elsewhere", "steps", 1)
+
+    refusal = pytest.raises(paceline.InvalidArgument, match="changed the weights")
+    with launch(job, Tally(4)) as (model, optimizer):
+        with refusal if assigned == "in it" else contextlib.nullcontext():
+            script()
+        optimizer.refresh()
+    marks = {"before it": [4, 8, 8, 8], "in it": [8] * 4, "elsewhere": [2, 4, 4, 4]}
+    assert in_job(job, "mark") == marks[assigned]
+
+
+def test_a_verdicts_edit_erases_no_step_of_a_worker_outside_the_epochs(job):
+    paceline.set_mode("async", job)
+    with launch(job, Tally(4)) as (model, optimizer), paceline.connect(job) as other:
+        next(epochs := optimizer.epochs("run", 1))
+        edit(model, optimizer, "decay")
+        other.begin().push({"rows.weight": ([0], [[-1.0]])}).wait()
+        with pytest.raises(ValueError, match="nothing of the verdict"):
+            next(epochs)
+        optimizer.refresh()
+    assert in_job(job) == [5] + [4] * (ROWS - 1)
 
 
 @pytest.mark.parametrize("in_epochs", [False, True])
@@ -230,7 +270,6 @@ def test_rank_0_may_edit_while_the_others_wait_at_a_barrier_of_the_scripts(job, 
                 with optimizer.editing(f"decay {day}"):
                     halve(model)
             optimizer.worker.barrier("mine", day + 1)
-            assert in_job(job, "rows.weight")[-1] == (0.5, 0.75)[day]
         return optimizer.refresh() or rows_of(model)
 
     assert on_ranks(job, script) == [[0.75] * ROWS] * 2
@@ -252,33 +291,8 @@ def test_a_backup_from_before_anothers_edit_never_reaches_the_job(job):
         model.load_state_dict(backup)
         train(model, optimizer, items("day 2"))
 
-    on_ranks(job, script)
+    on_ranks(job, script, resume=False)
     assert in_job(job) == [1.5] * ROWS
-
-
-def test_a_restarted_worker_with_batches_of_its_own_lets_an_edit_finish_first(job, monkeypatch):
-    paceline.set_mode("async", job)
-    is_in_block, is_held = threading.Event(), threading.Event()
-    await_release = records.Claim.await_release
-
-    def noted(claim):
-        if is_in_block.is_set():
-            is_held.set()
-        await_release(claim)
-
-    def script(rank):
-        assert not rank or is_in_block.wait(120)
-        with launch(job, rank=rank) as (model, optimizer):
-            train(model, optimizer, share_of(rank))
-            with optimizer.editing("decay") as is_in_weights:
-                is_in_block.set()
-                assert is_held.wait(120)
-                halve(model)
-            return is_in_weights
-
-    monkeypatch.setattr(records.Claim, "await_release", noted)
-    assert in_threads(partial(script, 0), partial(script, 1)) == [False, True]
-    assert in_job(job)[:2] == [0.5, 1]
 
 
 @pytest.mark.parametrize("first_fails", [False, True])
@@ -308,7 +322,8 @@ def test_a_block_that_fails_writes_nothing_and_may_come_again(worker):
     model, optimizer = wrap(worker, Tally(4))
     with pytest.raises(ZeroDivisionError):
         edit(model, optimizer, "decay", then=lambda: 1 / 0)
-    assert rows_of(model) == in_job(worker.job) == [4] * ROWS
+    with optimizer.paused():
+        assert rows_of(model) == in_job(worker.job) == [4] * ROWS
     with optimizer.editing("decay"):
         halve(model)
     assert rows_of(model) == in_job(worker.job) == [2] * ROWS
@@ -340,15 +355,21 @@ def amid_average(model, optimizer):
         halve(model)
 
 
+def amid_loop(model, optimizer):
+    for _ in optimizer.steps([[0]]):
+        edit(model, optimizer, "clamp")
+
+
 MISUSES = {
-    "no name": (lambda _, it: it.editing(), r"editing\(name\).*repeatable=True"),
-    "both": (lambda _, it: it.editing("a", repeatable=True), r"editing\(name\)"),
-    "no text": (lambda _, it: it.editing(7), "an edit's name"),
-    "one name twice": (twice, "a name of its own"),
+    "no name": (lambda _, it: it.editing(), r"editing\(name\)"),
+    "repeatable": (lambda _, it: it.editing("a", repeatable=True), r"repeatable= is gone"),
+    "no text": (lambda *made: edit(*made, 7), "an edit's name"),
+    "one name twice": (twice, "its own name"),
     "a change before it": (after_own_change, r"refresh\(\)"),
     "the average": (amid_average, "average"),
-    "nested": (in_block(lambda _, it: it.editing("inner")), "nested"),
-    "a loop in it": (in_block(lambda *made: train(*made, [[0]])), "within editing"),
+    "nested": (in_block(lambda *made: edit(*made, "inner")), "nested"),
+    "a loop around it": (amid_loop, "between loops"),
+    "a loop in it": (in_block(lambda *made: train(*made, [[0]])), r"end the block of editing"),
     "an export in it": (in_block(lambda _, it: paceline.export("x", it.worker.job)), "editing"),
     "a new tensor": (
         in_block(lambda it, _: it.register_buffer("new", torch.ones(1))),
@@ -424,91 +445,35 @@ def test_an_edit_of_buffers_reaches_every_rank_before_its_next_step(job):
             seen = []
             for day in range(2):
                 for batch in optimizer.steps([[0]]):
-                    model(batch).backward()
+                    optimizer.backward(model(batch), 1)
                     seen.append(model.temperature.item())
                     optimizer.step()
                 with optimizer.editing(f"anneal {day}"):
                     model.temperature.mul_(0.5)
             return seen
 
-    made = [wrap(paceline.connect(job), with_buffer()) for _ in range(2)]
+    made = [wrap(paceline.connect(job), with_buffer(), rank=it, workers=2) for it in range(2)]
     assert in_threads(*(partial(script, *it) for it in made)) == [[1, 0.5]] * 2
 
 
-@pytest.mark.parametrize("place", ["top", "before step()"])
-@pytest.mark.parametrize(
-    ("mode", "clamps_last"), [("lockstep", False), ("lockstep", True), ("async", True)]
-)
-def test_a_repeatable_edit_in_a_loop_is_written_and_loses_no_step(job, mode, place, clamps_last):
-    paceline.set_mode(mode, job)
-
-    def script(model, optimizer, rank):
-        def clamp(here):
-            if here == place:
-                with optimizer.editing(repeatable=True):
-                    model.rows.weight.data[0].clamp_(max=1.5)
-
-        for batch in optimizer.steps([[0, 1 + rank]] * 6):
-            clamp("top")
-            model(batch).backward()
-            clamp("before step()")
-            assert mode != "lockstep" or model([0]).item() + model.steps.item() >= -1.5
-            optimizer.step()
-        if clamps_last:
-            clamp(place)
-
-    on_ranks(job, script)
-    first, *others = in_job(job)[:3]
-    assert others == [6, 6]
-    assert first == (1.5 if clamps_last else 3.5)
-
-
-def test_a_repeatable_edit_keeps_what_others_do_during_its_block(job):
-    paceline.set_mode("async", job)
-    with launch(job, Tally(4)) as (model, optimizer), launch(job) as (other, its_optimizer):
-        with optimizer.editing(repeatable=True):
-            model.rows.weight.data[0] = 0
-            train(other, its_optimizer, [[0, 1]])
-        assert in_job(job)[:2] == [1, 5]
-        with optimizer.editing(repeatable=True):
-            model.mark.data[:2] = 0
-            with its_optimizer.editing(repeatable=True):
-                other.mark.data[1:3] = 0
-        assert model.mark.tolist() == in_job(job, "mark") == [0, 0, 0, 4]
-
-
-def test_a_late_copy_of_a_repeatable_edit_undoes_no_step(job):
-    paceline.set_mode("async", job)
-    with launch(job, Tally(4)) as (model, optimizer), launch(job) as (other, its_optimizer):
-        with optimizer.editing(repeatable=True):
-            model.rows.weight.data[0].clamp_(max=2)
-            with its_optimizer.editing(repeatable=True):
-                other.rows.weight.data[0].clamp_(max=2)
-            train(other, its_optimizer, [[0]])
-        assert in_job(job)[0] == 3
-        with optimizer.editing(repeatable=True):
-            model.rows.weight.data[0].clamp_(max=2)
-        assert in_job(job)[0] == 2
-
-
-def test_every_rank_may_copy_a_part_into_a_target_in_its_loop(job):
+def test_every_rank_may_copy_a_part_into_a_target_between_its_loops(job):
     def script(model, optimizer):
         seen = []
         with optimizer.worker:
-            for index in optimizer.steps(range(4)):
-                if index % 2 == 0:
-                    with optimizer.editing(repeatable=True):
-                        model.target.load_state_dict(model.online.state_dict())
-                model.online([0]).backward()
-                seen.append(model.target([0]).item())
-                optimizer.step()
+            for turn in range(2):
+                with optimizer.editing(f"copy {turn}"):
+                    model.target.load_state_dict(model.online.state_dict())
+                for _ in optimizer.steps(range(2)):
+                    optimizer.backward(model.online([0]), 1)
+                    seen.append(model.target([0]).item())
+                    optimizer.step()
         return seen
 
-    def make():
+    def make(rank):
         model = nn.ModuleDict({"online": Tally(), "target": Tally(5).requires_grad_(False)})
-        return wrap(paceline.connect(job), model)
+        return wrap(paceline.connect(job), model, rank=rank, workers=2)
 
-    assert in_threads(partial(script, *make()), partial(script, *make())) == [[0, 0, -8, -8]] * 2
+    assert in_threads(partial(script, *make(0)), partial(script, *make(1))) == [[0, 0, -8, -8]] * 2
 
 
 @pytest.mark.parametrize("change", CHANGES)
@@ -611,13 +576,12 @@ def test_a_loop_follows_a_rollback_only_within_itself(job, tmp_path, source, is_
     assert in_job(job) == [0 if is_past_day_1 else 2] * ROWS
 
 
-@pytest.mark.parametrize("how", [{"name": "decay"}, {"repeatable": True}])
-def test_an_edit_brings_back_nothing_that_a_rollback_has_undone(job, tmp_path, how):
+def test_an_edit_brings_back_nothing_that_a_rollback_has_undone(job, tmp_path):
     with launch(job, Tally(4)) as (model, optimizer):
         paceline.checkpoint(tmp_path / "saved", job)
         edit(model, optimizer, "an earlier one")
         train(model, optimizer, items("day"))
         restore = partial(paceline.restore, tmp_path / "saved", job, replace=True)
         with pytest.raises(paceline.RolledBack):
-            edit(model, optimizer, **how, then=restore)
+            edit(model, optimizer, "decay", then=restore)
     assert in_job(job) == [4] * ROWS

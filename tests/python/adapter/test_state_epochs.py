@@ -11,6 +11,7 @@ import torch
 from state_support import (
     ROWS,
     Crash,
+    Stateful,
     Tally,
     halve,
     in_job,
@@ -34,6 +35,7 @@ import paceline
 import paceline.torch as pt
 from paceline import _seats
 from paceline.torch.state import records
+from paceline.torch.state.epochs import Epochs
 
 LOSSES = [5, 4, 4.5, 4.5, 3, 3.5, 3.5, 3.5, 1]
 
@@ -67,8 +69,10 @@ def stop_early(model, optimizer, crash_at=None, judges=True):
         with contextlib.nullcontext() if is_plain else optimizer.editing(f"decay {epoch}"):
             halve(model)
         point("after the edit")
-        if state["bad"] == 3:
+        if state["bad"] == 3 and is_plain:
             break
+        if state["bad"] == 3:
+            optimizer.stop_job()
     return state, optimizer.param_groups[0]["lr"], rows_of(model)
 
 
@@ -77,7 +81,6 @@ def in_pytorch():
 
 
 def test_epochs_go_on_with_their_state_and_schedulers(job):
-    """After an edit, a restart can no longer validate the weights that came before it."""
     crashes = [(0, "after the edit"), (2, "top"), (3, "before the edit"), (3, "after the edit")]
     for crash_at in [*crashes, (7, "after the edit"), None, None]:
         with launch(job) as made:
@@ -85,40 +88,100 @@ def test_epochs_go_on_with_their_state_and_schedulers(job):
             assert crash_at is None
 
 
-@pytest.mark.parametrize("has_ranks", [False, True])
-def test_one_worker_may_judge_for_all(job, monkeypatch, has_ranks):
-    if not has_ranks:
-        monkeypatch.setattr("paceline.torch.state.course.rank_of", lambda _: None)
+def test_rank_0_may_judge_for_all(job):
     results = on_ranks(job, lambda *made: stop_early(*made[:2], judges=made[2] == 0))
     assert_close(results, [in_pytorch()] * 2)
 
 
-def test_all_get_each_ranks_changes_and_rank_0s_count_where_they_differ(job):
+def test_workers_with_no_ranks_all_judge(job):
+    made = [wrap(paceline.connect(job)) for _ in range(3)]
+    assert_close(in_threads(*(partial(stop_early, *it) for it in made)), [in_pytorch()] * 3)
+
+
+def test_all_get_rank_0s_state_where_their_changes_differ(job):
     def script(model, optimizer, rank):
         for _ in optimizer.epochs("run", 1, state := {"both": None}):
+            together.wait(120)
             if rank == 0:
                 until_awaited(job, "w0")
             state.update({"both": rank, f"of {rank}": True})
         return state
 
-    assert on_ranks(job, script) == [{"both": 0, "of 0": True, "of 1": True}] * 2
+    together = threading.Barrier(2)
+    assert on_ranks(job, script) == [{"both": 0, "of 0": True}] * 2
 
 
-def test_a_rank_that_an_edit_did_not_wait_for_keeps_what_it_has_judged(job):
-    is_edited = threading.Event()
+def edit(model, optimizer, state):
+    with optimizer.editing("decay"):
+        halve(model)
 
+
+ACTS = {
+    "changed `state`": lambda model, optimizer, state: state.update(best=1),
+    "a rate": lambda model, optimizer, state: optimizer.param_groups[0].update(lr=0.5),
+    "made editing": edit,
+    "left the epochs": lambda *_: "break",
+}
+
+
+@pytest.mark.parametrize("act", ACTS)
+@pytest.mark.parametrize(
+    ("decided_by", "actor", "comes"), [("rank 0", 1, "last"), ("any", 0, "first")]
+)
+def test_what_a_deciding_worker_has_not_done_is_refused_on_all(job, decided_by, actor, comes, act):
     def script(model, optimizer, rank):
-        for _ in optimizer.epochs("run", 1, state := {"seen": None}):
+        for _ in optimizer.epochs("run", 1, state := {"best": 9}, decided_by=decided_by):
+            together.wait(120)
+            train(model, optimizer, items("epoch"))
+            if (rank == actor) == (comes == "last"):
+                until_awaited(job, f"w{rank}")
+            if rank == actor and ACTS[act](model, optimizer, state) == "break":
+                break
+        train(model, optimizer, items("later"))
+
+    def refused(model, optimizer, rank):
+        with pytest.raises(paceline.InvalidArgument, match=f"{act}.*one that decides has not"):
+            script(model, optimizer, rank)
+        optimizer.refresh()
+
+    def mended(model, optimizer, rank):
+        return list(optimizer.epochs("run", 1, {"best": 9}, decided_by=decided_by))
+
+    together = threading.Barrier(2)
+    on_ranks(job, refused)
+    assert in_job(job) == [1] * ROWS
+    assert [0] in on_ranks(job, mended)
+
+
+def test_a_change_that_comes_after_the_commit_is_refused_too(job):
+    with launch(job, rank=0) as (_, first), launch(job, rank=1) as (_, late):
+        next(own := first.epochs("run", 1, {"best": 9}))
+        next(others := late.epochs("run", 1, state := {"best": 9}))
+        take_for_dead(late)
+        assert list(own) == []
+        state["best"] = 1
+        with pytest.raises(paceline.InvalidArgument, match="one that decides has not"):
+            next(others)
+
+
+def take_for_dead(optimizer):
+    optimizer._rig.course._epochs.leave()
+
+
+def test_a_slow_rank_judges_the_weights_from_before_anothers_edit(job):
+    def script(model, optimizer, rank):
+        for _ in optimizer.epochs("run", 1):
+            together.wait(120)
             train(model, optimizer, items("epoch"))
             if rank:
-                assert is_edited.wait(120)
-                state["seen"] = rows_of(model)[0]
+                until_awaited(job, "w1")
+            seen = rows_of(model)[0]
             with optimizer.editing("decay"):
                 halve(model)
-            is_edited.set()
-        return state
+        return seen, rows_of(model)[0]
 
-    assert on_ranks(job, script) == [{"seen": 1}] * 2
+    together = threading.Barrier(2)
+    assert on_ranks(job, script) == [(1, 0.5)] * 2
 
 
 def test_every_rank_validates_all_steps_of_an_epoch_over_own_batches(job):
@@ -130,13 +193,12 @@ def test_every_rank_validates_all_steps_of_an_epoch_over_own_batches(job):
             begun.wait(120)
             if rank == 0:
                 until(lambda done=epoch + 1: in_job(job)[-1] == done)
-                until_awaited(job, "w0")
                 assert in_job(job)[:2] == [epoch, epoch + 1]
-            train(model, optimizer, share_of(rank))
+            train(model, optimizer, Stateful(share_of(rank)))
             assert rows_of(model) == [epoch + 1] * ROWS  # The quicker rank has waited.
         return rows_of(model)
 
-    assert on_ranks(job, script) == [[2] * ROWS] * 2
+    assert on_ranks(job, script, workers=2) == [[2] * ROWS] * 2
 
 
 def test_a_large_state_is_saved_whole_and_once(job, monkeypatch):
@@ -171,71 +233,110 @@ def test_state_that_the_job_could_not_give_back_is_refused(worker):
     _, optimizer = wrap(worker)
     for state, message in ({"best": Crash()}, "'best'.*plain"), ({1: 0}, "strings as keys"):
         with pytest.raises(ValueError, match=message):
-            optimizer.epochs("run", 1, state)
-    for change, message in (dict.clear, "removed"), (lambda it: it.update(best=Crash()), "plain"):
+            next(optimizer.epochs("run", 1, state))
+    for made, message in (Crash(), "plain"), (nn.Linear(1, 1), "Make it above"):
         next(epochs := optimizer.epochs("run", 1, state := {"best": 0}))
-        change(state)
+        state["best"] = made
         with pytest.raises(ValueError, match=message):
             next(epochs)
     assert list(optimizer.epochs("run", 1, {"best": 0})) == [0]
 
 
+def test_a_key_that_a_verdict_has_added_or_removed_stays_so(job):
+    for count in 1, 2:
+        with launch(job) as (_, optimizer):
+            for epoch in optimizer.epochs("run", count, state := {"first": 0}):
+                state[f"of {epoch}"] = state.pop("first", None)
+    assert state == {"of 0": 0, "of 1": None}
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ({"name": 7}, "name of epochs"),
+        ({"count": -1}, "count"),
+        ({"decided_by": "all"}, "'rank 0' or 'any'"),
+        ({"fingerprint": 7}, "text or bytes"),
+        ({"fingerprint": ""}, "not empty"),
+    ],
+)
+def test_a_bad_argument_is_refused_at_the_call(worker, arguments, message):
+    with pytest.raises(ValueError, match=message):
+        wrap(worker)[1].epochs(**{"name": "run", "count": 1} | arguments)
+
+
+@pytest.mark.parametrize("other", ["tuesday", b"monday", None])
+def test_other_data_is_refused_unless_the_run_is_new(job, other):
+    def script(fingerprint, run=""):
+        with launch(job, run=run) as (_, optimizer):
+            return list(optimizer.epochs("run", 1, fingerprint=fingerprint))
+
+    assert (script("monday"), script("monday")) == ([0], [])
+    with pytest.raises(ValueError, match="began with fingerprint='monday'"):
+        script(other)
+    assert script(other, run="next") == [0]
+
+
 def test_epochs_within_epochs_are_refused(worker):
     _, optimizer = wrap(worker)
-    with pytest.raises(ValueError, match="within this one"):
+    with pytest.raises(ValueError, match="cannot be nested"):
         [list(optimizer.epochs(f"day {day}", 1)) for day in optimizer.epochs("days", 2)]
 
 
-def test_an_edit_with_one_name_in_every_epoch_is_refused_after_a_restart_too(job):
-    def script(count):
+def test_an_edit_with_one_name_is_made_once_in_every_epoch(job):
+    for count in 1, 2, 2:
         with launch(job, Tally(4)) as (model, optimizer):
             for _ in optimizer.epochs("run", count):
                 with optimizer.editing("decay"):
                     halve(model)
-
-    script(1)
-    with pytest.raises(ValueError, match="a name of its own"):
-        script(2)
+    assert in_job(job) == [1] * ROWS
 
 
-def test_only_its_own_epoch_may_find_a_pass_finished(job):
-    def script(run, count, crash_in=None, **fingerprint):
+@pytest.mark.parametrize("ends", ["at its count", "by a break", "by stop_job"])
+@pytest.mark.parametrize("has_new_optimizer", [False, True])
+def test_one_launch_may_not_use_a_name_twice(worker, has_new_optimizer, ends):
+    model, optimizer = wrap(worker)
+    for _ in optimizer.epochs("run", 1):
+        train(model, optimizer, items("first"))
+        if ends == "by a break":
+            break
+        if ends == "by stop_job":
+            optimizer.stop_job()
+    if has_new_optimizer:
+        model, optimizer = wrap(worker, model)
+    with pytest.raises(ValueError, match="been through epochs 'run'"):
+        next(optimizer.epochs("run", 2))
+    assert list(optimizer.epochs("more", 1)) == [0]
+
+
+@pytest.mark.parametrize("fingerprint", [None, "same"])
+def test_only_its_own_epoch_may_find_a_pass_finished(job, fingerprint):
+    def script(name, count, crash_in=None):
         with launch(job) as (model, optimizer):
-            for epoch in optimizer.epochs(run, count):
-                train(model, optimizer, paceline.Pass(f"all {fingerprint}", ROWS, 6, **fingerprint))
+            for epoch in optimizer.epochs(name, count):
+                train(model, optimizer, paceline.Pass("all", ROWS, 6, fingerprint=fingerprint))
                 if epoch == crash_in:
                     raise Crash
 
     script("monday", 1, crash_in=0)
     script("monday", 1)
-    with pytest.raises(ValueError, match="fingerprint"):
-        script("tuesday", 1)
-    with pytest.raises(ValueError, match="finished in epoch 0"):
-        script("wednesday", 2, fingerprint="same")
-    assert in_job(job) == [2] * ROWS
+    for name, count in ("tuesday", 1), ("monday", 2):
+        with pytest.raises(ValueError, match="belongs to epochs 'monday', epoch 0"):
+            script(name, count)
+    assert in_job(job) == [1] * ROWS
 
 
-def test_an_epoch_is_refused_if_other_epochs_have_finished_all_its_passes(job):
-    def script(run, *names):
-        with launch(job) as (model, optimizer):
-            for _ in [0] if run is None else optimizer.epochs(run, 1):
-                for name in names:
-                    train(model, optimizer, items(name))
-
-    script(None, "a")
-    script("port to epochs()", "a")
-    script("monday", "a", "b")
-    for _ in range(2):
-        with pytest.raises(ValueError, match="as 'monday' has 'b'"):
-            script("tuesday", "b")
-    script("tuesday", "b", "c")
-    script("tuesday", "b", "c")
-    assert in_job(job) == [3] * ROWS
+def test_an_epoch_is_refused_a_pass_that_was_trained_outside_epochs(job):
+    with launch(job) as made:
+        train(*made, items("a"))
+    with launch(job) as made, pytest.raises(ValueError, match="a loop outside epochs"):
+        [train(*made, items("a")) for _ in made[1].epochs("run", 1)]
 
 
-def test_an_epoch_that_a_stop_has_cut_short_is_judged_again(job):
+def test_an_epoch_that_a_stop_has_cut_short_raises_and_goes_on_in_a_restart(job):
     for stops in (True, False):
-        with launch(job) as (model, optimizer):
+        stop = pytest.raises(paceline.Stopped) if stops else contextlib.nullcontext()
+        with launch(job) as (model, optimizer), stop:
             for epoch in optimizer.epochs("run", 2, state := {"partial": False, "seen": []}):
                 for batch in optimizer.steps(items(f"epoch {epoch}")):
                     model(batch).backward()
@@ -248,11 +349,11 @@ def test_an_epoch_that_a_stop_has_cut_short_is_judged_again(job):
 
 
 @pytest.mark.parametrize("leaves_by", ["break", "stop_job"])
-@pytest.mark.parametrize("then", ["scores", "edits", "trains"])
-def test_epochs_that_were_left_are_over_once_the_weights_have_changed_since(job, leaves_by, then):
+@pytest.mark.parametrize("then", ["scores", "edits", "trains", "has a new optimizer"])
+def test_epochs_that_were_left_are_over_once_the_script_has_gone_on(job, leaves_by, then):
     given = []
     for _ in range(2):
-        with launch(job) as (model, optimizer):
+        with launch(job, run="day") as (model, optimizer):
             for epoch in optimizer.epochs("run", 4, state := {"seen": []}):
                 given.append(epoch)
                 train(model, optimizer, items(f"epoch {epoch}"))
@@ -262,15 +363,70 @@ def test_epochs_that_were_left_are_over_once_the_weights_have_changed_since(job,
                         break
                     optimizer.stop_job("early")
             optimizer.worker.clear_stop()
+            if then == "has a new optimizer":
+                model, optimizer = wrap(optimizer.worker, model, run="day")
             if then == "edits":
                 with optimizer.editing("the best"):
                     halve(model)
-            elif then == "trains":
+            elif then != "scores":
                 train(model, optimizer, items("fine tuning"))
-            for _ in optimizer.steps([[0]]):
-                optimizer.skip()
+            assert rows_of(model)[0] == {"scores": 2, "edits": 1}.get(then, 3)
         assert state == {"seen": [1, 2]}
-    assert given == [0, 1] + [1] * (then == "scores")
+    assert given == [0, 1] + [1] * ((leaves_by, then) == ("break", "scores"))
+
+
+@pytest.mark.parametrize("then", ["reads", "trains", "exports", "closes"])
+def test_a_break_after_an_edit_is_refused(worker, tmp_path, then):
+    model, optimizer = wrap(worker, Tally(4))
+    for _ in optimizer.epochs("run", 2):
+        edit(model, optimizer, None)
+        break
+    uses = {
+        "reads": lambda: rows_of(model),
+        "trains": lambda: train(model, optimizer, items("later")),
+        "exports": lambda: paceline.export(tmp_path / "saved", worker.job),
+        "closes": worker.close,
+    }
+    with pytest.raises(ValueError, match=r"nothing of that edit. Call optimizer.stop_job\(\)"):
+        uses[then]()
+    optimizer.refresh()
+    assert rows_of(model) == in_job(worker.job) == [4] * ROWS
+
+
+@pytest.mark.parametrize("first", ["an edit", "stop_job"])
+def test_a_loop_after_an_epochs_verdict_is_refused(job, first):
+    with launch(job, Tally(4)) as (model, optimizer):
+        for _ in optimizer.epochs("run", 1):
+            edit(model, optimizer, None) if first == "an edit" else optimizer.stop_job()
+            with pytest.raises(ValueError, match="come after its loops"):
+                train(model, optimizer, items("epoch"))
+            raise Crash
+    assert in_job(job) == [4] * ROWS
+
+
+def test_a_change_after_a_verdicts_edit_is_refused(job):
+    with launch(job, Tally(4)) as (model, optimizer):
+        next(epochs := optimizer.epochs("run", 1))
+        edit(model, optimizer, None)
+        halve(model)
+        with pytest.raises(ValueError, match="changed since this epoch's edit"):
+            next(epochs)
+        optimizer.refresh()
+    assert in_job(job) == [4] * ROWS
+
+
+def test_more_epochs_are_refused_once_the_script_has_gone_on_from_them(job):
+    def script(count):
+        with launch(job) as (model, optimizer):
+            for epoch in optimizer.epochs("run", count):
+                train(model, optimizer, items(f"epoch {epoch}"))
+            train(model, optimizer, items("fine tuning"))
+
+    script(1)
+    with pytest.raises(ValueError, match="cannot come in their place"):
+        script(2)
+    script(1)
+    assert in_job(job) == [2] * ROWS
 
 
 def test_what_the_script_has_put_in_its_state_is_filled_in_place(job):
@@ -287,15 +443,47 @@ def test_what_the_script_has_put_in_its_state_is_filled_in_place(job):
     assert (state["a"], state["b"]) == (losses, [])
 
 
-def test_what_was_judged_before_a_loop_is_not_judged_again(job):
+def test_containers_within_the_state_are_filled_in_place_wherever_they_are(job):
+    def script(epochs):
+        losses, first, sums, moved, twice = [], [-1], torch.zeros(1), [], {"scores": {}}
+        history = {"losses": losses, "latest": first, "sums": [sums], "here": moved}
+        state = {"history": history, "log": {"runs": [twice], "current": twice}}
+        for epoch in epochs(state):
+            losses.append(epoch)
+            sums += epoch
+            history["latest"] = [epoch]
+            twice["scores"][epoch] = True
+            moved.append(epoch)
+            if epoch == 0:
+                state["there"] = history.pop("here")
+        return state, losses, first, sums, moved, twice
+
+    for count in 1, 2, 4:
+        with launch(job) as (_, optimizer):
+            got = script(partial(optimizer.epochs, "run", count))
+    assert_close(got, script(lambda _: range(4)))
+
+
+def test_other_ranks_get_rank_0s_values_in_their_own_containers(job):
+    def script(model, optimizer, rank):
+        losses = []
+        for epoch in optimizer.epochs("run", 2, {"history": {"losses": losses}}):
+            if rank == 0:
+                losses.append(epoch)
+        return losses
+
+    assert on_ranks(job, script) == [[0, 1]] * 2
+
+
+def test_an_epoch_may_have_several_passes(job):
     for crash_in in ("0 a", "0 b", "1 a", None):
         with launch(job, rank=0) as (model, optimizer):
-            for epoch in optimizer.epochs("run", 2, state := {"seen": [], "has_fraction": False}):
+            for epoch in optimizer.epochs("run", 2, state := {"tops": 0, "seen": []}):
+                state["tops"] += 1
                 for name in (f"{epoch} a", f"{epoch} b"):
-                    state["seen"].append(total := sum(rows_of(model)))
-                    state["has_fraction"] |= total % ROWS > 0
                     train(model, optimizer, items(name), 2 if name == crash_in else None)
-    assert state == {"seen": [0, ROWS, 2 * ROWS, 3 * ROWS], "has_fraction": False}
+                state["seen"].append(sum(rows_of(model)))
+    assert state == {"tops": 2, "seen": [2 * ROWS, 4 * ROWS]}
 
 
 @pytest.mark.parametrize("from_step", [0, 3])
@@ -308,35 +496,25 @@ def test_a_change_to_the_state_is_refused_in_a_loop_that_a_restart_would_take_up
 
     model, optimizer = wrap(worker)
     for _ in optimizer.epochs("run", 1, state := {"steps": 0}):
-        count(share_of(0, 1))
-        with pytest.raises(ValueError, match=r"\['steps'\].*between loops"):
+        with pytest.raises(ValueError, match="changed within a loop"):
             count(items("day"))
-    assert sum(in_job(worker.job)) == (ROWS + 2 if from_step == 0 else 2 * ROWS)
+        break
+    assert sum(in_job(worker.job)) == (2 if from_step == 0 else ROWS)
 
 
-@pytest.mark.parametrize("has_second_loop", [False, True])
-def test_a_restart_that_leaves_out_an_edit_is_refused_until_it_comes_to_it(job, has_second_loop):
-    def script(is_if_inside, crashes=False):
+def test_a_verdict_that_runs_again_finds_the_weights_from_before_its_edit(job):
+    for crashes in True, False, False:
         with launch(job, Tally(3)) as (model, optimizer):
             for _ in optimizer.epochs("run", 1, state := {"halved": 0}):
                 train(model, optimizer, items("first"))
-                is_large = rows_of(model)[0] > 3
-                if is_large or is_if_inside:
+                if rows_of(model)[0] > 3:
                     with optimizer.editing("shrink"):
-                        if is_large:
-                            halve(model)
-                            state["halved"] += 1
+                        halve(model)
+                    state["halved"] += 1
                 if crashes:
                     raise Crash
-                if has_second_loop:
-                    train(model, optimizer, items("second"))
-            return state
-
-    script(is_if_inside=False, crashes=True)
-    with pytest.raises(ValueError, match=r"editing\('shrink'\).*inside the block"):
-        script(is_if_inside=False)
-    assert in_job(job) == [2] * ROWS
-    assert script(is_if_inside=True) == {"halved": 1}
+        assert in_job(job) == [4 if crashes else 2] * ROWS
+    assert state == {"halved": 1}
 
 
 def test_what_an_epoch_has_thawed_or_frozen_stays_so(job):
@@ -362,34 +540,25 @@ def test_all_end_with_an_edit_that_rank_0_has_made_alone(job):
     assert on_ranks(job, script) == [[0.5] * ROWS] * 2
 
 
-def test_epochs_over_own_batches_wait_for_a_rank_that_starts_late(job, monkeypatch):
-    def script(rank):
-        if rank:
-            until_awaited(job, "rank 1")
-        with launch(job, rank=rank) as (model, optimizer):
-            for _ in optimizer.epochs("run", 2):
-                train(model, optimizer, share_of(rank))
-
-    monkeypatch.setenv("WORLD_SIZE", "2")
-    in_threads(partial(script, 0), partial(script, 1))
-    assert in_job(job) == [2] * ROWS
-
-
 def test_long_names_and_counts_will_do(worker):
     model, optimizer = wrap(worker)
     train(model, optimizer, items("p" * 255))
     assert next(optimizer.epochs("e" * 255, sys.maxsize)) == 0
 
 
-def test_a_stop_reaches_all_with_the_state_that_led_to_it(job):
+@pytest.mark.parametrize("stopper", [0, 1])
+def test_any_ranks_stop_reaches_all_with_the_state_that_led_to_it(job, stopper):
     def script(model, optimizer, rank):
         for epoch in optimizer.epochs("run", 3, state := {"last": None}):
+            together.wait(120)
             train(model, optimizer, items(f"epoch {epoch}"))
             if rank == 0:
                 state["last"] = epoch
-                epoch == 1 and optimizer.stop_job()
+            if (rank, epoch) == (stopper, 1):
+                optimizer.stop_job()
         return state, rows_of(model)
 
+    together = threading.Barrier(2)
     assert on_ranks(job, script) == [({"last": 1}, [2] * ROWS)] * 2
 
 
@@ -440,25 +609,58 @@ def test_a_rollback_that_is_undone_takes_the_script_on_to_the_jobs_epoch(job, tm
     assert (in_job(job), state) == ([3] * ROWS, {"judged": 3})
 
 
-@pytest.mark.parametrize("ends", ["loop", "pause", "nothing"])
-def test_a_worker_that_was_left_behind_takes_the_jobs_state_and_decides_nothing(job, ends):
+@pytest.mark.parametrize("use", ["a read", "an edit", "a pause", "a refresh"])
+def test_a_worker_that_was_left_behind_judges_nothing_and_takes_the_jobs_state(job, use):
     paceline.set_mode("async", job)
-    with launch(job) as (model, late), launch(job) as (_, other):
+    with launch(job) as (model, late), launch(job) as (other_model, other):
         epochs = late.epochs("run", 4, state := {"best": 9})
         assert next(epochs) == 0
-        late._rig.course._meeting.leave()  # As when it is declared dead.
+        take_for_dead(late)
         for epoch in other.epochs("run", 2, others := {"best": 9}):
+            train(other_model, other, items(f"epoch {epoch}"))
             others["best"] = 5 - epoch
-        if ends == "loop":
-            train(model, late, [])
-        with late.paused() if ends == "pause" else contextlib.nullcontext():
-            pass
-        assert state == {"best": 9 if ends == "nothing" else 4}
+        train(model, late, items("epoch 0"))
+        uses = {
+            "a read": lambda: rows_of(model),
+            "an edit": lambda: edit(model, late, None),
+            "a pause": lambda: late.paused().__enter__(),
+            "a refresh": late.refresh,
+        }
+        with pytest.raises(ValueError, match=r"epoch 0 without it. Start it again"):
+            uses[use]()
         state["best"] = 8
         late.stop_job()
-        with pytest.raises(ValueError, match="finished epoch 'run 0'"), late.editing("its own"):
-            pass
         assert (next(epochs), state, other.worker.stopped) == (2, {"best": 4}, False)
+        epochs.close()
+
+
+def test_a_worker_that_comes_just_before_the_commit_is_awaited(job, monkeypatch):
+    """It would otherwise begin an epoch that is over, and could not validate."""
+
+    def script(worker):
+        model, optimizer = wrap(worker)
+        seen = []
+        with worker:
+            for epoch in optimizer.epochs("run", 2):
+                if worker.name == "late" and epoch == 0:
+                    has_entered.set()
+                    until_awaited(job, "late")
+                train(model, optimizer, items(f"epoch {epoch}"))
+                seen.append(rows_of(model)[0])
+        return seen
+
+    def write_late(*arguments):
+        has_met.set()
+        assert has_entered.wait(120)
+        write(*arguments)
+
+    def join_late():
+        assert has_met.wait(120)
+        return script(paceline.connect(job, "late"))
+
+    has_met, has_entered, write = threading.Event(), threading.Event(), Epochs._write
+    monkeypatch.setattr(Epochs, "_write", write_late)
+    assert in_threads(lambda: script(paceline.connect(job)), join_late) == [[1, 2]] * 2
 
 
 @pytest.mark.parametrize("begins_anew", [False, True])
@@ -483,7 +685,7 @@ def test_epochs_go_on_after_a_timeout(worker, monkeypatch, begins_anew):
             break
         except paceline.Unavailable:
             if begins_anew:
-                loops.append(optimizer.epochs("run", 3, state))
+                loops[:] = [optimizer.epochs("run", 3, state)]
     assert state == {"count": 3}
     assert given == ([0, 0, 1, 1, 2, 2] if begins_anew else [0, 1, 2])
 
@@ -492,7 +694,8 @@ def test_epochs_go_on_after_a_timeout(worker, monkeypatch, begins_anew):
 def test_an_epoch_waits_for_what_only_a_rank_that_restarts_can_do(job, source):
     def script(model, optimizer, rank, crash_at=None):
         for _ in optimizer.epochs("run", 1, state := {"is_judged": False}):
-            train(model, optimizer, items("all") if source == "pass" else share_of(rank), crash_at)
+            batches = items("all") if source == "pass" else Stateful(share_of(rank))
+            train(model, optimizer, batches, crash_at)
             if crash_at:
                 raise Crash  # The other rank has taken the whole pass.
             is_whole = min(rows_of(model)) > 0
@@ -502,61 +705,42 @@ def test_an_epoch_waits_for_what_only_a_rank_that_restarts_can_do(job, source):
     def with_restart(model, optimizer, rank):
         with contextlib.suppress(Crash), optimizer.worker:
             return script(model, optimizer, rank, crash_at=None if rank else 1)
-        until_awaited(job, "rank 0")
-        with launch(job, rank=0) as made:
+        until(lambda: in_job(job)[1::2] == [1] * (ROWS // 2))
+        with launch(job, name="w0", rank=0, workers=2) as made:
             return script(*made, 0)
 
-    assert list(on_ranks(job, with_restart)) == [True, True]
+    assert list(on_ranks(job, with_restart, workers=2)) == [True, True]
 
 
-def test_the_wait_for_a_rank_that_never_returns_names_it(job, monkeypatch):
-    monkeypatch.setattr("paceline.torch.state.attendance._SECONDS_FOR_A_RESTART", 0)
-    with launch(job, rank=0) as (model, optimizer):
-        for _ in optimizer.epochs("run", 1, {"best": 1}):
-            train(model, optimizer, items("all"), crash_at=1)
+@pytest.mark.parametrize("rank_0", ["has yet to enter", "has died"])
+def test_the_timeout_ends_the_wait_for_rank_0_and_the_same_iterator_goes_on(job, rank_0):
+    def run_rank_0(crash_at=None):
+        with launch(job, rank=0) as (model, optimizer):
+            for _ in optimizer.epochs("run", 1, state := {"best": 1}):
+                train(model, optimizer, items("all"), crash_at)
+                state["best"] = 0
+
+    def go_on():
+        while True:
+            with contextlib.suppress(paceline.Unavailable):
+                return [train(model, optimizer, items("all")) for _ in epochs]
+
+    run_rank_0(crash_at=1) if rank_0 == "has died" else wrap(paceline.connect(job))[
+        1
+    ].worker.close()
     with launch(job, rank=1) as (model, optimizer):
-        next(epochs := optimizer.epochs("run", 1, {"best": 1}))
-        train(model, optimizer, items("all"))
-        with pytest.raises(paceline.Unavailable, match="rank 0 to come back"):
-            next(epochs)
+        epochs = optimizer.epochs("run", 1, state := {"best": 1}, timeout=2)
+        with pytest.raises(paceline.Unavailable, match="rank 0 to come through"):
+            [train(model, optimizer, items("all")) for _ in epochs]
+        in_threads(run_rank_0, go_on)
+    assert (state, in_job(job)) == ({"best": 0}, [1] * ROWS)
 
 
-def test_the_timeout_ends_the_wait_for_a_rank_that_never_returns(job):
-    with launch(job, rank=0) as (model, optimizer):
-        for _ in optimizer.epochs("run", 1, {"best": 1}):
-            train(model, optimizer, items("all"), crash_at=1)
-    with launch(job, rank=1) as (model, optimizer):
-        next(epochs := optimizer.epochs("run", 1, {"best": 1}, timeout=20))
-        train(model, optimizer, items("all"))
-        with pytest.raises(paceline.Unavailable, match="rank 0"):
-            next(epochs)
-
-
-def test_a_pass_with_nothing_to_decide_goes_on_without_rank_0(job):
+def test_epochs_that_any_worker_decides_go_on_without_rank_0(job):
     for rank, crash_at in (0, 1), (1, None):
         with launch(job, rank=rank) as (model, optimizer):
-            for _ in optimizer.epochs("run", 1):
+            for _ in optimizer.epochs("run", 1, decided_by="any"):
                 train(model, optimizer, items("all"), crash_at)
-    assert in_job(job) == [1] * ROWS
-
-
-@pytest.mark.parametrize("then", ["close", "train", "stop_job"])
-def test_a_restart_does_not_stop_by_what_it_validates_before_the_epochs_loop(job, then):
-    def script(crash_at=None, stops=True):
-        with launch(job) as (model, optimizer):
-            for _ in optimizer.epochs("run", 1):
-                if stops and max(rows_of(model)) > 0:
-                    if then == "stop_job":
-                        optimizer.stop_job()
-                    break
-                train(model, optimizer, items("epoch"), crash_at)
-            if then == "train" and stops:
-                train(model, optimizer, items("later"))
-
-    script(crash_at=2)
-    with pytest.raises(paceline.InvalidArgument, match="Validate at the end"):
-        script()
-    script(stops=False)
     assert in_job(job) == [1] * ROWS
 
 
@@ -566,39 +750,15 @@ def test_a_rank_with_fewer_batches_is_awaited_in_the_next_epoch(job):
         for _ in optimizer.epochs("run", 3):
             time.sleep(0.5 * rank)
             clocks = []
-            for batch in optimizer.steps(share_of(rank)[rank:]):
+            for batch in optimizer.steps(Stateful(share_of(rank)[rank:])):
                 clocks.append(optimizer.clock)
-                model(batch).backward()
+                optimizer.backward(model(batch), len(batch))
                 optimizer.step()
             first_clocks.append(clocks[0])
         return first_clocks
 
-    longer, shorter = on_ranks(job, script)
+    longer, shorter = on_ranks(job, script, workers=2)
     assert longer == shorter
-
-
-@pytest.mark.parametrize("first_launch", ["none", "stopped"])
-def test_rank_0_is_awaited_though_this_launch_has_yet_to_see_it(job, monkeypatch, first_launch):
-    monkeypatch.setattr("paceline.torch.state.attendance._SECONDS_FOR_A_RESTART", 0)
-    with launch(job, rank=0) as (_, optimizer):
-        if first_launch == "stopped":
-            for _ in optimizer.epochs("run", 1, {"best": 1}):
-                optimizer.stop_job()
-    with launch(job, rank=1) as (model, optimizer):
-        next(epochs := optimizer.epochs("run", 1, {"best": 1}))
-        train(model, optimizer, items("all"))
-        with pytest.raises(paceline.Unavailable, match="rank 0 to come back"):
-            next(epochs)
-
-
-def test_the_wait_for_ranks_that_never_begin_has_an_end(job, monkeypatch):
-    monkeypatch.setattr("paceline.torch.state.attendance._SECONDS_FOR_A_RESTART", 0)
-    monkeypatch.setenv("WORLD_SIZE", "2")
-    with launch(job, rank=0) as (model, optimizer):
-        for _ in optimizer.epochs("run", 1):
-            with pytest.raises(paceline.Unavailable, match=r"2 ranks to begin.*workers="):
-                train(model, optimizer, share_of(0))
-            break
 
 
 def test_a_rate_that_one_rank_sets_at_the_top_of_an_epoch_is_refused(job):
@@ -607,7 +767,7 @@ def test_a_rate_that_one_rank_sets_at_the_top_of_an_epoch_is_refused(job):
         next(others := other.epochs("run", 1))
         next(loop := iter(other.steps(items("all"))))
         optimizer.param_groups[0]["lr"] = 0.5
-        with pytest.raises(paceline.InvalidArgument, match="on every rank"):
+        with pytest.raises(paceline.InvalidArgument, match="began with the rates"):
             next(iter(optimizer.steps(items("all"))))
         for each in loop, own, others:
             each.close()

@@ -1,4 +1,4 @@
-"""Whom the ends of loops and epochs wait for, and whom an edit does."""
+"""Whom the ends of loops and epochs wait for."""
 
 import contextlib
 import subprocess
@@ -9,6 +9,7 @@ from functools import partial
 import pytest
 from state_support import (
     ROWS,
+    Stateful,
     halve,
     in_job,
     in_threads,
@@ -18,7 +19,6 @@ from state_support import (
     rows_of,
     share_of,
     train,
-    until,
     until_awaited,
     wrap,
 )
@@ -26,20 +26,16 @@ from state_support import (
 import paceline
 
 
-def score(optimizer):
-    for _ in optimizer.steps([[0]]):
-        optimizer.skip()
+def test_own_batches_wait_for_as_many_as_workers_says(job):
+    def script(rank):
+        if rank:
+            until_awaited(job, "rank 1")
+        with launch(job, name=f"w{rank}", rank=rank, workers=2) as (model, optimizer):
+            for epoch in optimizer.epochs("run", 2):
+                train(model, optimizer, Stateful(share_of(rank)))
+                assert rows_of(model) == [epoch + 1] * ROWS
 
-
-@pytest.mark.parametrize(("ranks", "missed"), [((0, 1), "rank 1"), ((None, None), "2 workers")])
-def test_own_batches_wait_for_as_many_as_workers_says(job, ranks, missed):
-    def script(share):
-        if share:
-            until_awaited(job, missed)
-        with launch(job, rank=ranks[share], workers=2) as (model, optimizer):
-            for _ in optimizer.epochs("run", 2):
-                train(model, optimizer, share_of(share))
-
+    paceline.set_mode("async", job)
     in_threads(partial(script, 0), partial(script, 1))
     assert in_job(job) == [2] * ROWS
 
@@ -49,10 +45,11 @@ def test_a_second_launch_waits_for_its_own_ranks(job):
         if rank:
             until_awaited(job, "rank 1")
             assert in_job(job) == [count - 1] * ROWS
-        with launch(job, rank=rank, workers=2) as (model, optimizer):
+        with launch(job, name=f"w{rank}", rank=rank, workers=2) as (model, optimizer):
             for _ in optimizer.epochs("run", count):
-                train(model, optimizer, share_of(rank))
+                train(model, optimizer, Stateful(share_of(rank)))
 
+    paceline.set_mode("async", job)
     for count in 1, 2:
         in_threads(partial(script, 0, count), partial(script, 1, count))
     assert in_job(job) == [2] * ROWS
@@ -60,33 +57,28 @@ def test_a_second_launch_waits_for_its_own_ranks(job):
 
 def test_a_rank_that_nobody_was_told_of_is_refused_once_it_has_missed_an_epoch(job):
     def script(rank):
-        with launch(job, rank=rank) as (model, optimizer):
+        with launch(job, name=f"w{rank}", rank=rank) as (model, optimizer):
             for _ in optimizer.epochs("run", 1):
-                train(model, optimizer, share_of(rank))
+                train(model, optimizer, Stateful(share_of(rank)))
 
     script(0)
-    with pytest.raises(paceline.InvalidArgument, match=r"without the batches of rank 1.*workers="):
+    with pytest.raises(paceline.InvalidArgument, match="workers="):
         script(1)
 
 
-@pytest.mark.parametrize("source", ["own", "pass"])
-def test_a_rank_that_leaves_its_loop_validates_the_others_last_steps(job, source):
+def test_a_rank_that_leaves_its_loop_validates_the_others_last_steps(job):
     paceline.set_mode("async", job)
 
     def script(model, optimizer, rank):
-        for _ in optimizer.epochs("run", 1):
-            entered.wait(120)
-            if rank:
-                until_awaited(job, "w1")
-            for batch in optimizer.steps(share_of(rank) if source == "own" else items("all")):
-                model(batch).backward()
-                optimizer.step()
-                break
-            seen = sum(rows_of(model))
-        return seen
+        if rank:
+            until_awaited(job, "2 workers")
+        for batch in optimizer.steps(share_of(rank)):
+            optimizer.backward(model(batch), len(batch))
+            optimizer.step()
+            break
+        return sum(rows_of(model))
 
-    entered = threading.Barrier(2)
-    assert on_ranks(job, script) == [4, 4]
+    assert on_ranks(job, script, workers=2) == [4, 4]
 
 
 def test_a_rank_that_leaves_its_loop_may_wait_at_the_scripts_own_barrier(job):
@@ -94,13 +86,13 @@ def test_a_rank_that_leaves_its_loop_may_wait_at_the_scripts_own_barrier(job):
         optimizer.worker.barrier("own", 0)
         for _ in optimizer.epochs("run", 1):
             for batch in optimizer.steps(share_of(rank)):
-                model(batch).backward()
+                optimizer.backward(model(batch), len(batch))
                 optimizer.step()
                 if rank == 0:
                     break
             optimizer.worker.barrier("own", 1)
 
-    on_ranks(job, script, workers=2)
+    on_ranks(job, script, workers=2, resume=False)
     assert sum(in_job(job)) == 8
 
 
@@ -114,7 +106,7 @@ def test_nobody_validates_without_a_step_that_was_dropped_before_a_break(job):
                 assert is_told.is_set()
                 continue
             for batch in optimizer.steps(share_of(1)):
-                model(batch).backward()
+                optimizer.backward(model(batch), len(batch))
                 subprocess.run(
                     [sys.executable, "-m", "paceline", "evict", "w1", "--job", job], check=True
                 )
@@ -127,16 +119,14 @@ def test_nobody_validates_without_a_step_that_was_dropped_before_a_break(job):
 
     is_told = threading.Event()
     with contextlib.suppress(paceline.StepDropped):
-        on_ranks(job, script, workers=2)
+        on_ranks(job, script, workers=2, resume=False)
     assert is_told.is_set()
 
 
 @pytest.mark.parametrize("then", ["validates", "edits"])
 def test_a_pass_is_not_left_in_silence_without_its_last_step(job, then):
     worker = paceline.connect(job, "w")
-    model, optimizer = wrap(worker, workers=2 if then == "validates" else 1)
-    if then == "validates":
-        next(_epochs := optimizer.epochs("run", 1))
+    model, optimizer = wrap(worker, resume=False)
     for batch in optimizer.steps(items("day")):
         model(batch).backward()
         subprocess.run([sys.executable, "-m", "paceline", "evict", "w", "--job", job], check=True)
@@ -147,31 +137,17 @@ def test_a_pass_is_not_left_in_silence_without_its_last_step(job, then):
     worker.close()
 
 
-def test_a_rank_that_has_scored_while_others_trained_is_refused_a_later_loop(job):
-    def script(model, optimizer, rank):
-        next(_epochs := optimizer.epochs("run", 1))
-        train(model, optimizer, share_of(rank))
-        if rank:
-            return train(model, optimizer, share_of(rank))
-        score(optimizer)
-        with pytest.raises(paceline.InvalidArgument, match="loader itself"):
-            train(model, optimizer, share_of(rank))
-        return None
-
-    on_ranks(job, script, workers=2)
-    assert in_job(job) == [1, 2] * (ROWS // 2)
-
-
 @pytest.mark.parametrize("scorers", [{0}, {1}, {0, 1}])
 @pytest.mark.parametrize("source", ["own", "pass"])
-def test_any_rank_may_score_in_a_loop_before_an_edit(job, scorers, source):
+def test_any_rank_may_score_before_an_edit(job, scorers, source):
     paceline.set_mode("async", job)
 
     def script(model, optimizer, rank):
         for epoch in optimizer.epochs("run", 2):
-            train(model, optimizer, share_of(rank) if source == "own" else items(f"of {epoch}"))
+            own = Stateful(share_of(rank))
+            train(model, optimizer, own if source == "own" else items(f"of {epoch}"))
             if rank in scorers:
-                score(optimizer)
+                assert rows_of(model) == [(1, 1.5)[epoch]] * ROWS
             with optimizer.editing(f"decay {epoch}"):
                 halve(model)
         return rows_of(model)
@@ -179,82 +155,39 @@ def test_any_rank_may_score_in_a_loop_before_an_edit(job, scorers, source):
     assert on_ranks(job, script, workers=2) == [[0.75] * ROWS] * 2
 
 
-@pytest.mark.parametrize("is_first", [False, True])
-def test_a_rank_that_skips_all_of_a_second_loop_waits_or_is_refused(job, is_first):
+@pytest.mark.parametrize("passes_behind", [1, 3])
+def test_a_verdict_waits_for_a_rank_that_is_passes_behind(job, passes_behind):
     paceline.set_mode("async", job)
 
     def script(model, optimizer, rank):
-        next(epochs := optimizer.epochs("run", 1))
-        train(model, optimizer, share_of(rank))
-        if rank:
-            assert not is_first or has_skipped.wait(120)
-            train(model, optimizer, share_of(rank))
-            return
-        until(lambda: is_first or max(in_job(job)) == 2)
-        score(optimizer)
-        has_skipped.set()
-        if is_first:
-            with pytest.raises(paceline.InvalidArgument, match="skipped every batch"):
-                next(epochs)
-        else:
-            assert rows_of(model) == [1, 2] * (ROWS // 2)
-
-    has_skipped = threading.Event()
-    on_ranks(job, script, workers=2)
-
-
-@pytest.mark.parametrize("passes_behind", [1, 2, 3])
-def test_an_edit_waits_for_a_rank_that_is_passes_behind(job, passes_behind):
-    paceline.set_mode("async", job)
-
-    def script(model, optimizer, rank):
-        for left in 3, 2, 1:
-            if (rank, left) == (0, passes_behind):
-                until_awaited(job, "w0")
-            train(model, optimizer, items(f"{left} left"))
-        before = rows_of(model)
-        with optimizer.editing("decay"):
-            halve(model)
+        for _ in optimizer.epochs("run", 1):
+            entered.wait(120)
+            for left in 3, 2, 1:
+                if (rank, left) == (1, passes_behind):
+                    until_awaited(job, "w1")
+                train(model, optimizer, items(f"{left} left"))
+            before = rows_of(model)
+            with optimizer.editing("decay"):
+                halve(model)
         return before
 
+    entered = threading.Barrier(2)
     assert on_ranks(job, script) == [[3] * ROWS] * 2
 
 
-@pytest.mark.parametrize("rank_0_alone", ["nothing", "has changed an entry", "may yet change one"])
-def test_a_pass_goes_on_without_rank_0_only_if_the_others_decide_everything_too(job, rank_0_alone):
+@pytest.mark.parametrize("decided_by", ["rank 0", "any"])
+def test_epochs_go_on_without_rank_0_only_if_any_worker_decides(job, decided_by):
     def script(model, optimizer, rank):
-        state = {"sum": 0} | ({"best": 0} if rank_0_alone == "may yet change one" else {})
-        for epoch in optimizer.epochs("run", 2, state):
-            if (rank, epoch) == (0, 1):
-                optimizer.worker.close()
-                if rank_0_alone != "nothing":
-                    until_awaited(job, "rank 0")
-                    with paceline.connect(job) as operator:
-                        operator.stop_job()
-                return None
-            entered.wait(120) if epoch == 0 else None
-            train(model, optimizer, items(f"epoch {epoch}"))
-            state["sum"] += 1 + (rank == 0 and rank_0_alone == "has changed an entry")
-        return optimizer.worker.stopped
+        state = {"sum": 0, "best": 0}
+        with contextlib.suppress(paceline.Unavailable):
+            for epoch in optimizer.epochs("run", 3, state, decided_by=decided_by, timeout=timeout):
+                if (rank, epoch) == (0, 1):
+                    return None
+                if epoch == 0:
+                    entered.wait(120)
+                train(model, optimizer, items(f"epoch {epoch}"))
+                state["sum"] += 1
+        return state["sum"]
 
-    entered = threading.Barrier(2)
-    assert on_ranks(job, script)[1] == (rank_0_alone != "nothing")
-
-
-def test_an_edit_and_a_barrier_of_the_scripts_that_wait_for_each_other_are_refused(job):
-    def script(model, optimizer, rank):
-        optimizer.worker.barrier("own", 0)
-        for _ in optimizer.epochs("run", 1):
-            train(model, optimizer, share_of(rank))
-            with optimizer.editing("decay") if rank else contextlib.nullcontext():
-                pass
-            optimizer.worker.barrier("own", 1)
-
-    def refusal(*made):
-        try:
-            return script(*made)
-        except paceline.InvalidArgument as error:
-            made[1].worker.stop_job()
-            return error
-
-    assert "for each other for ever" in str(on_ranks(job, refusal, workers=2))
+    entered, timeout = threading.Barrier(2), 5 if decided_by == "rank 0" else None
+    assert on_ranks(job, script)[1] == (3 if decided_by == "any" else 2)
