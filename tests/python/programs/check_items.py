@@ -4,7 +4,6 @@ import itertools
 from collections import Counter, defaultdict
 
 from programs import data
-from programs.program import BATCH
 from programs.shape import OWN_LOOPS
 
 
@@ -19,8 +18,9 @@ def check_rounds(program, rounds, loops_by_run, endings):
         for loop in loops:
             own = [push for push in pushes if push.loop == loop.index]
             items = Counter(item for push in own for batch in push.batches for item in batch)
-            _check_items(program, loop, items, earlier[data.name_of(loop)], ending.is_cut_short)
-            earlier[data.name_of(loop)] |= set(items)
+            before = earlier[data.name_of(loop)]
+            _check_items(program, loop, len(own), items, before, ending.is_cut_short)
+            before.update(items)
             if _is_undisturbed(program, loop):
                 _check_rounds_are_ddps(program, loop, rounds)
 
@@ -37,7 +37,7 @@ def _check_order(program, rounds, pushes):
         assert not late, f"rank {push.rank} began loop {push.loop} before pushes {late} were saved"
 
 
-def _check_items(program, loop, items, earlier, is_cut_short):
+def _check_items(program, loop, steps, items, earlier, is_cut_short):
     name = f"loop {loop.index} ({loop.word})"
     if loop.word == "itself" and (program.crash or program.fault not in (None, "slow", "late")):
         return  # Nothing is promised of it.
@@ -47,9 +47,9 @@ def _check_items(program, loop, items, earlier, is_cut_short):
     if loop.is_left:
         assert data.LEFT_AT not in items, f"{name} has gone on past its `break`"
     elif loop.word in data.LIMITED:
-        wanted = min(len(offered), program.limit * program.k * BATCH)
-        is_right = len(items) == wanted or (is_cut_short and len(items) < wanted)
-        assert is_right, f"{name} has saved {len(items)} items, and its limit is {wanted}"
+        may_be_short = is_cut_short or offered == set(items)
+        is_right = steps == program.limit or (may_be_short and steps < program.limit)
+        assert is_right, f"{name} has saved {steps} steps, and its limit is {program.limit}"
     elif not is_cut_short:
         assert not (lost := offered - set(items)), f"{name} never saved {sorted(lost)}"
 
