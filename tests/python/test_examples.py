@@ -12,6 +12,7 @@ import pytest
         "docs/data.md",
         "docs/data-sources.md",
         "docs/pytorch.md",
+        "docs/pytorch-loops.md",
         "docs/pytorch-models.md",
         "docs/serving.md",
     ],
