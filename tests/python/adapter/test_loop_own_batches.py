@@ -7,6 +7,7 @@ from itertools import islice
 import pytest
 import torch
 from loop_support import command
+from programs import cluster
 from state_support import (
     ROWS,
     Stateful,
@@ -130,6 +131,25 @@ def test_a_rank_that_cannot_come_back_is_not_awaited(job, way):
 
     in_threads(partial(run, 0), partial(run, 1))
     assert sum(in_job(job)) == ROWS + 2
+
+
+def test_a_rank_that_the_others_have_ended_without_is_told(etcd):
+    def script(model, optimizer, rank):
+        if rank == 0:
+            train(model, optimizer, share_of(0))
+            return has_ended.set()
+        with pytest.raises(paceline.InvalidArgument, match="for dead"):  # noqa: PT012
+            for batch in optimizer.steps(share_of(1)):
+                if not has_ended.is_set():
+                    command(job, "evict", "w1")
+                    assert has_ended.wait(60)
+                optimizer.backward(model(batch), len(batch))
+                optimizer.step()
+
+    has_ended = threading.Event()
+    with cluster.job(etcd, mode="async", idle_timeout=2) as path:
+        on_ranks(job := str(path), script, workers=2)
+        assert in_job(job) == [1] * ROWS
 
 
 def test_a_rank_that_breaks_holds_nobody_and_then_reads_all_steps(job):

@@ -237,6 +237,19 @@ def test_a_restart_with_other_workers_is_refused(job, who, advice):
     assert sum(in_job(job)) == 2
 
 
+@pytest.mark.parametrize("who", [{"name": "other"}, {"name": "other", "rank": 1}], ids=str)
+def test_another_worker_does_not_pass_over_epochs_that_had_none_of_its_batches(job, who):
+    def run(**options):
+        with launch(job, **options) as (model, optimizer):
+            for _ in optimizer.epochs("run", 1):
+                train(model, optimizer, Stateful(ALL))
+
+    run(name="w")
+    run(name="w")
+    with pytest.raises(paceline.InvalidArgument, match="rank=, workers="):
+        run(**who)
+
+
 def test_a_cursor_of_the_scripts_own_is_not_taken_for_a_state(job):
     with trainer(job) as made:
         train(*made, Stateful(ALL), crash_at=2, name="clicks")

@@ -5,15 +5,17 @@ from collections import Counter
 from collections.abc import Callable
 
 import paceline
+from paceline._errors import InvalidArgument
 from paceline.torch.state.course import Course
 from paceline.torch.state.meeting import Meeting
+from paceline.torch.state.records import new_mark
 
 # By run, the loops over batches with no name that each worker has begun, with any optimizer.
 _begun: weakref.WeakKeyDictionary[paceline.Worker, Counter[str]] = weakref.WeakKeyDictionary()
 
 
 class Ends:
-    """They wait for each other while they live. `awaited` gives ranks to wait for even if dead."""
+    """Ranks wait for each other while they live. `awaited` gives those to wait for even if dead."""
 
     def __init__(
         self, course: Course, place: str, awaited: Callable[[], list[int]] | None = None
@@ -23,7 +25,13 @@ class Ends:
         self._is_declared = course.workers > 1 and course.rank in range(course.workers)
 
     def begin(self) -> None:
-        self._wait_at(self._number)
+        """Only in lockstep would steps that a rank takes alone give another result."""
+        if not self._meets():
+            return
+        if self._records.observer.read({}, timeout=self._records.timeout).bound == 0:
+            self._wait_at(self._number)
+        else:
+            self._meeting.join()
 
     def leave(self) -> None:
         """At a break that ends the loop for good. It does not wait."""
@@ -31,11 +39,8 @@ class Ends:
             self._meeting.come_to(self._number + 1)
 
     def finish(self) -> None:
-        self._wait_at(self._number + 1)
-        self._release()
-
-    def _release(self) -> None:
         if self._meets():
+            self._wait_at(self._number + 1)
             self._meeting.leave()
 
     def _meets(self) -> bool:
@@ -43,7 +48,7 @@ class Ends:
 
     def _wait_at(self, number: int, **needs: object) -> None:
         records, awaited = self._records, self._awaited
-        if not self._meets() or records.worker.stopped:
+        if records.worker.stopped:
             return
         if awaited is None:
             self._meeting.wait_at(number, lambda: records.worker.stopped, **needs)
@@ -64,14 +69,34 @@ class UnnamedEnds(Ends):
     """
 
     def __init__(self, course: Course) -> None:
-        super().__init__(course, course.in_run("batches with no name"))
+        self._record = course.in_run("end of batches with no name")
+        super().__init__(course, self._record)
         self._begun, self._run = _begun.setdefault(course.records.worker, Counter()), course.run
         self._number = 2 * self._begun[self._run]
         self._ranks = 0 if self._number else course.workers
+        self._last_end: int | None = None  # A mark that ranks draw anew as they go on.
+        self._has_come = False  # To the loop's end.
 
     def begin(self) -> None:
-        self._wait_at(self._number, needed_seats=self._ranks)
+        if self._meets():
+            self._wait_at(self._number, needed_seats=self._ranks)
+            self._last_end = self._records.get(self._record)
         self._begun[self._run] += 1
 
-    def _release(self) -> None:
-        return
+    def leave(self) -> None:
+        self._has_come = True
+        super().leave()
+
+    def finish(self) -> None:
+        records = self._records
+        if not self._meets() or records.worker.stopped:
+            return
+        has_come, self._has_come = self._has_come, True
+        if not has_come and records.get(self._record) not in (self._last_end, None):
+            raise InvalidArgument(
+                "the other ranks have taken this one for dead, and have ended this loop without "
+                "its last batches. The job has them now, but what those ranks have read lacks "
+                "them. For ranks to wait through any pause, give a source with state_dict()"
+            )
+        self._wait_at(self._number + 1)
+        records.put(self._record, new_mark())

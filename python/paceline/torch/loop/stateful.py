@@ -46,6 +46,20 @@ def require_restorable(source: Any, course: Course) -> None:
         )
 
 
+def require_expected(course: Course) -> None:
+    """A worker that the run's sources were not for must not pass over their finished epochs."""
+    records, rank = course.records, course.rank or 0
+    if (ranks := records.get(course.in_run("ranks with sources"))) is None:
+        return
+    first = records.get(course.in_run(f"worker with the sources of rank {rank}"))
+    if rank >= ranks or first not in (None, records.worker.name):
+        raise InvalidArgument(
+            f"this run trains sources of its own on {ranks} ranks, and worker "
+            f"{records.worker.name!r} is none of them. A restart needs the same connect(name=). "
+            "Several workers each need Optimizer(..., rank=, workers=)"
+        )
+
+
 class Stateful(Iterator[tuple[Any, bytes]]):
     """One loop over it. Each batch comes with a cursor, which holds the state after that batch.
 
@@ -58,7 +72,7 @@ class Stateful(Iterator[tuple[Any, bytes]]):
         self._source, self._label, self._place = source, label, place
         self._tag = hashlib.sha256(repr((label, place)).encode()).hexdigest()[:_TAG_BYTES]
         self._records, self._rank, self._ranks = course.records, course.rank or 0, course.workers
-        self._worker = course.records.worker
+        self._worker, self._in_run = course.records.worker, course.in_run
         self._state = f"state of {label} on rank {self._rank}"
         self._holder = f"holder of the cursor of {self._worker.name}"
         self._batches: Iterator[Any] = iter(())
@@ -118,6 +132,8 @@ class Stateful(Iterator[tuple[Any, bytes]]):
                 f"{self._label} is saved under worker {first!r}, and this is {name!r}. A restart "
                 "needs the same connect(name=). Several workers need rank= and workers="
             )
+        records.put_once(self._in_run("ranks with sources"), self._ranks)
+        records.put_once(self._in_run(f"worker with the sources of rank {self._rank}"), name)
 
     def _take_cursor(self) -> None:
         """If a loop was left unfinished, its state first moves from the cursor to its record."""
