@@ -66,10 +66,11 @@ def before_steps(model, optimizer, batches=BATCHES, **options):
         optimizer.step()
 
 
-def after_steps(model, optimizer, batches=BATCHES, **options):
+def after_steps(model, optimizer, batches=BATCHES, counts=False, **options):
     for ids in loop(optimizer, batches, **options):
         optimizer.zero_grad()
-        loss_of(model, ids).backward()
+        loss = loss_of(model, ids)
+        backward(optimizer, loss, len(ids)) if counts else loss.backward()
         optimizer.step()
         yield ids
 

@@ -137,7 +137,8 @@ def test_a_rank_that_the_others_have_ended_without_is_told(etcd):
     def script(model, optimizer, rank):
         if rank == 0:
             train(model, optimizer, share_of(0))
-            return has_ended.set()
+            has_ended.set()
+            return
         with pytest.raises(paceline.InvalidArgument, match="for dead"):  # noqa: PT012
             for batch in optimizer.steps(share_of(1)):
                 if not has_ended.is_set():

@@ -17,7 +17,7 @@ from loop_support import (
     a_pass,
     assert_job_has,
     backward,
-    before_steps,
+    loop,
     loss_of,
     on_ranks,
     sgd,
@@ -84,7 +84,7 @@ def test_unequal_batches_under_two_optimizers_and_their_schedulers(job):
 def test_a_rank_with_fewer_batches_is_awaited_in_a_second_loop(job, between):
     def script(model, optimizer, rank):
         optimizer.worker.barrier("loops", 0)
-        train(model, optimizer, halves(rank)[2 * rank :])
+        train(model, optimizer, halves(rank)[2 * rank :], counts=True)
         if "edit" in between:
             time.sleep(rank * (between == "slow edit"))
             with optimizer.editing("decay"):
@@ -147,11 +147,14 @@ def at_twice_the_running_norm():
 )
 def test_clipping_is_of_the_mean_with_its_rows(job, option, clip):
     def steps(model, optimizer, batches):
-        for index, ids in enumerate(before_steps(model, optimizer, batches)):
+        for index, ids in enumerate(loop(optimizer, batches)):
+            optimizer.zero_grad()
+            backward(optimizer, loss_of(model, ids), len(ids))
             backward(
                 optimizer, loss_of(model, ids) * 30 * (index == 2), len(ids), new_examples=False
             )
             yield
+            optimizer.step()
 
     in_pair(job, lambda model, it, rank: list(steps(model, it, halves(rank))), **option)
     model, optimizer = wrap(None, norm=False)
