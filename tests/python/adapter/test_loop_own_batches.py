@@ -68,6 +68,15 @@ def test_a_source_that_resumes_itself_goes_on_with_its_schedule(job, in_epochs):
     assert places == list(range(ROWS))
 
 
+@any_way
+def test_ranks_with_their_own_batches_must_say_how_many_they_are(job, way):
+    with launch(job, rank=0, workers=2) as (_, optimizer):
+        assert optimizer.worker.workers == 2
+    refused = pytest.raises(paceline.InvalidArgument, match="workers=N")
+    with launch(job, name="w1", rank=1) as made, refused:
+        train(*made, Stateful(ALL), **WAYS[way])
+
+
 def test_a_cursor_is_refused_with_what_takes_its_place(worker):
     model, optimizer = wrap(worker)
     for batch in optimizer.steps(ALL[:1]):

@@ -209,7 +209,7 @@ def with_attributes(**attributes):
         (Unreadable(ALL), {}, "weights_only"),
         (Stateful(ALL), {"name": None}, r"connect\(name="),
         (Stateful(ALL), {"workers": 2}, "rank="),
-        (Stateful(ALL), {"rank": 1}, "workers="),
+        (Stateful(ALL), {"rank": 1, "workers": 1}, "nobody would wait"),
     ],
 )
 @pytest.mark.parametrize("name", [None, "clicks"])
