@@ -1,3 +1,5 @@
+Closed by [a schedule that is told](../told-schedules.md).
+
 # The base rate after the saved one undoes the decay
 
 **Open.** Found by an independent test of the fixes for 0.9.0. In `epochs()`, if one launch names the rate that it had reached and the next names the base rate, the earlier decay is undone.

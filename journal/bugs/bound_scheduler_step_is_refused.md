@@ -1,3 +1,5 @@
+Closed by [a schedule that is told](../told-schedules.md).
+
 # A bound `scheduler.step` is refused
 
 A lead from an independent test of the clients. A script that takes `advance = scheduler.step` above its first loop is refused after its first step. The error says what to write. **Open.**

@@ -1,3 +1,5 @@
+Closed by [a schedule that is told](../told-schedules.md).
+
 # A bound `step` still doubles a scheduler of the script's own
 
 **Open.** Found by an independent test of [the refusal of a bound step](bound_scheduler_step_doubles_the_schedule.md). A staircase that counts in `steps` still decays twice as fast, with no error. So it did in 0.8.0.

@@ -1,3 +1,5 @@
+Closed by [a schedule that is told](../told-schedules.md).
+
 # A new `max_lr` is mixed with the old cycle
 
 **Open.** Found by an independent test of the fixes to the PyTorch adapter. In `epochs()`, a relaunch that changes only a `OneCycleLR`'s `max_lr` mixes it with the old first rate.

@@ -1,3 +1,5 @@
+Closed by [a schedule that is told](../told-schedules.md).
+
 # A new rate keeps a peak that is a whole number
 
 **Open.** Found by an independent test of the fixes. A run with `CyclicLR(lr / 10, lr)` and `lr=1` is relaunched with 0.2, and its peak stays at 1. So it does with 2.

@@ -1,3 +1,5 @@
+Closed by [a schedule that is told](../told-schedules.md).
+
 # A new rate resets a scheduler's factor
 
 **Open.** Found by an independent test of the fixes. A scheduler of the script's own has halved a factor that begins at 1.0. A relaunch names twice the rate, and the factor goes back to 1.0.

@@ -1,3 +1,5 @@
+Closed by [a schedule that is told](../told-schedules.md).
+
 # A reached rate undoes the rows' decay
 
 **Open.** Found by an independent test of the fixes. A restart makes its optimizer with the rate that it had reached. A table with its own optimizer then goes back to its first rate. 0.8.0 does so too.

@@ -1,3 +1,5 @@
+Closed by [a schedule that is told](../told-schedules.md).
+
 # A restart with an earlier rate decays twice
 
 **Open.** Found while fixing [a restarted rank's rate](restarted_rank_trains_at_another_rate.md). A script makes its optimizer with the rate from a checkpoint of its own that is behind the job's state, or ahead of it. `epochs()` takes that for a new base, where 0.8.0 put the job's rates back.

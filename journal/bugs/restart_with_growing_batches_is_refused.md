@@ -1,3 +1,5 @@
+Closed by [a schedule that is told](../told-schedules.md).
+
 # A restart with growing batches is refused
 
 **Open.** Found by an independent test of the fixes to the PyTorch adapter. It came with [the refusal of a resized schedule](smaller_batch_misplaces_the_schedule.md).

@@ -1,3 +1,5 @@
+Closed by [a schedule that is told](../told-schedules.md).
+
 # A restarted rank undoes the operator's rate for all
 
 **Open.** Found by an independent test of the fixes. After `paceline lr 0.01`, one rank restarts and names the rate that it had reached. From the next epoch all ranks train at 100 times the operator's rate. 0.8.0 is right.

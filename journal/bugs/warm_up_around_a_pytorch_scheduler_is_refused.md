@@ -1,3 +1,5 @@
+Closed by [a schedule that is told](../told-schedules.md).
+
 # A warm-up around one of PyTorch's schedulers is refused
 
 **Open.** Found by an independent test of the clients. A named scheduler that is no `LRScheduler` holds a `StepLR` and steps it. The loop then says that the script has stepped that `StepLR`.

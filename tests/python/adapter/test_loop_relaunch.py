@@ -1,9 +1,10 @@
-"""A script in epochs() is launched again with other settings."""
+"""A script is launched again with other settings."""
 
 import contextlib
 import random
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 import torch
 from torch.optim import lr_scheduler as schedulers
@@ -12,11 +13,11 @@ import paceline
 import paceline.torch as pt
 
 
-def launch(job, make, *, lr=1.0, batch=lambda epoch: 2, dies_at=None):
+def launch(job, make, *, lr=1.0, batch=lambda epoch: 2, dies_at=None, **options):
     """Gives each step's move. It dies before the step with that number, or after an epoch's end."""
     model, moves = torch.nn.ParameterList([torch.zeros(1)]), []
     with contextlib.suppress(MemoryError), paceline.connect(job) as worker:
-        optimizer = pt.Optimizer(torch.optim.SGD(model, lr), model, worker)
+        optimizer = pt.Optimizer(torch.optim.SGD(model, lr), model, worker, **options)
         scheduler = make(optimizer, lr)
         for epoch in optimizer.epochs("run", 3):
             data = paceline.Pass(f"run {epoch}", 4, batch(epoch), fingerprint="data")
@@ -66,9 +67,51 @@ def cyclic(it, lr):
 
 @pytest.mark.parametrize("dies_at", [1, 3])
 @pytest.mark.parametrize("make", [cosine(6), linear, warm, one_cycle, fixed_cycle, cyclic])
-def test_a_schedule_goes_on_from_a_new_rate(job, make, dies_at):
+def test_a_new_rate_is_refused_and_the_operators_scales_the_schedule(job, make, dies_at):
     launch(job, make, dies_at=dies_at)
-    assert launch(job, make, lr=0.1) == pytest.approx(plain(make, 0.1)[dies_at:], abs=1e-5)
+    if make is not fixed_cycle:  # It overwrites the rate that it is made with.
+        with pytest.raises(paceline.InvalidArgument, match="paceline lr"):
+            launch(job, make, lr=0.1)
+    paceline.set_lr(0.1, job)
+    expected = [it / 10 for it in plain(make, 1.0)[dies_at:]]
+    assert launch(job, make) == pytest.approx(expected, abs=1e-5)
+
+
+def test_another_clip_norm_is_refused(job):
+    launch(job, linear, dies_at=1)
+    with pytest.raises(paceline.InvalidArgument, match="began with clip_norm None"):
+        launch(job, linear, clip_norm=1)
+
+
+@pytest.mark.parametrize("dies_at", [2, None], ids=["begun", "finished"])
+@pytest.mark.parametrize(
+    ("change", "words"),
+    [
+        ({"lr": 0.5}, "the rates"),
+        ({"clip_norm": 2}, "clip_norm"),
+        ({"make": cosine(np.int64(7))}, "T_max"),
+        ({"make": linear}, "the schedulers"),
+    ],
+)
+def test_a_pass_with_other_settings_is_refused(job, dies_at, change, words):
+    def script(lr=1.0, make=cosine(np.int64(6)), dies_at=None, **options):  # noqa: B008
+        model = torch.nn.ParameterList([torch.zeros(1)])
+        with contextlib.suppress(MemoryError), paceline.connect(job) as worker:
+            optimizer = pt.Optimizer(torch.optim.SGD(model, 1.0), model, worker, **options)
+            scheduler = make(optimizer, 1.0)
+            optimizer.param_groups[0]["lr"] = lr
+            data = paceline.Pass("all", 4, 1, fingerprint="data")
+            for at, _ in enumerate(optimizer.steps(data, scheduler=scheduler)):
+                if at == dies_at:
+                    raise MemoryError
+                (-model[0].sum()).backward()
+                optimizer.step()
+            return model[0].item()
+
+    script(dies_at=dies_at)
+    with pytest.raises(paceline.InvalidArgument, match=f"began with {words}"):
+        script(**change)
+    assert script() == pytest.approx(sum(plain(cosine(6), 1.0, 4)))
 
 
 @pytest.mark.parametrize("make", [cosine(12), linear, warm])
@@ -78,17 +121,12 @@ def test_a_restart_may_come_to_another_batch_size(job, make):
     assert moves == pytest.approx(plain(make, 1.0, 10), abs=1e-5)
 
 
-def test_a_schedule_that_is_sized_for_another_batch_is_refused(job):
-    launch(job, cosine(6), dies_at=2)
-    with pytest.raises(paceline.InvalidArgument, match="2 steps of size 2"):
+@pytest.mark.parametrize("dies_at", [1, 2])
+def test_a_schedule_that_is_sized_for_another_batch_is_refused(job, dies_at):
+    launch(job, cosine(6), dies_at=dies_at)
+    with pytest.raises(paceline.InvalidArgument, match="T_max of scheduler 0 6"):
         launch(job, cosine(12), batch=lambda _: 1)
-    assert launch(job, cosine(6)) == pytest.approx(plain(cosine(6), 1.0)[2:], abs=1e-5)
-
-
-def test_the_first_epoch_takes_another_batch_and_schedule(job):
-    launch(job, cosine(6), dies_at=1)
-    moves = launch(job, cosine(12), batch=lambda _: 1)
-    assert moves == pytest.approx(plain(cosine(12), 1.0, 12)[2:], abs=1e-5)
+    assert launch(job, cosine(6)) == pytest.approx(plain(cosine(6), 1.0)[dies_at:], abs=1e-5)
 
 
 def plateau(it, _):
@@ -106,27 +144,28 @@ def stepped(it, _):
     return schedulers.StepLR(it, 2, 0.7)
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize("make", [cosine(12), linear, warm, stepped, plateau, by_hand])
-def test_launches_follow_the_model_of_a_base(job, make, seed):
-    """Each launch adds an epoch, at the rate that PyTorch would have come to from `base`."""
-    draw, has_base = random.Random(seed), make not in (plateau, by_hand)
-    base = named = reached = 1.0
-    for count in range(1, 9):
-        # A new base after a reached rate is a known issue.
-        new = [draw.uniform(0.5, 2)] if named == base or not has_base else []
-        lr = draw.choice([named, reached, base, *new]) if count > 1 else named
-        if lr not in (named, reached):  # Without a scheduler's base, the last named rate is that.
-            base = lr if has_base else base * lr / named
-        model, named = torch.nn.ParameterList([torch.zeros(1)]), lr
+def test_launches_go_on_from_their_first_rate_or_are_refused(job, make, seed):
+    """Each launch adds an epoch, after it has tried the rate that was reached, or a new one."""
+
+    def script(lr, count):
+        model = torch.nn.ParameterList([torch.zeros(1)])
         with paceline.connect(job) as worker:
             optimizer = pt.Optimizer(torch.optim.SGD(model, lr), model, worker)
             scheduler = make(optimizer, lr)
             for epoch in optimizer.epochs("run", count):
-                before = model[0].item()
                 for _ in optimizer.steps(paceline.Pass(f"run {epoch}", 1, 1, fingerprint="data")):
+                    before = model[0].item()
                     (-model[0].sum()).backward()
                     optimizer.step()
                 scheduler.step()
-            reached = optimizer.param_groups[0]["lr"]
-            assert model[0].item() - before == pytest.approx(plain(make, base, count)[-1], abs=1e-5)
+            return model[0].item() - before, optimizer.param_groups[0]["lr"]
+
+    draw = random.Random(seed)
+    for count in range(1, 6):
+        move, reached = script(1.0, count)
+        assert move == pytest.approx(plain(make, 1.0, count)[-1], abs=1e-5)
+        if (other := draw.choice([reached, draw.uniform(0.5, 2)])) != 1:
+            with pytest.raises(paceline.InvalidArgument, match="as it began"):
+                script(other, count + 1)

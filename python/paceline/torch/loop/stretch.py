@@ -42,6 +42,7 @@ class Stretch:
 
     def undo_own_step(self) -> bool:
         """True if the script has stepped a scheduler. One step of each must explain the rates."""
+        self._take_in_new_groups()
         if moved := self._moved():
             seen = self._take(self.position)
             self._put(self._here)
@@ -54,6 +55,7 @@ class Stretch:
         return bool(moved)
 
     def require_in_place(self) -> None:
+        self._take_in_new_groups()
         if self._moved():
             raise InvalidArgument(
                 "scheduler.step() has come before its batch's optimizer.step(). Put it after that, "
@@ -62,6 +64,17 @@ class Stretch:
         is_still = all(count_of(it) == count for it, count in self._still)
         if not (is_still and are_close(self._rates.now(), self._here.rates)):
             _refuse_change()
+
+    def _take_in_new_groups(self) -> None:
+        known = self._here.rates
+        if not (new := self._rates.now()[len(known) :]):
+            return
+        if self.driven:
+            raise InvalidArgument(
+                "a group was added amid a loop with a scheduler, which a restart or a dropped step "
+                "could not put back. Add it between loops, or thaw a layer with requires_grad_()"
+            )
+        self._here = self._here._replace(rates=known + new)
 
     def _counts(self) -> list[Any]:
         return [count_of(it) for it in self.driven]
