@@ -64,11 +64,20 @@ def train(worker, chapter, seeds):
 
 def train_module(worker):
     """Trains the job's next epoch, and returns all that the script then holds."""
-    model, state = Model(), {"epochs": []}
-    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1, momentum=0.5), model, worker)
+    try:
+        return train_epoch(worker, "", 0, {"epochs": []})
+    except paceline.InvalidArgument as old:  # It has the epochs of a release up to 0.9.0.
+        return train_epoch(worker, "the rest", old.finished, old.state)
+
+
+def train_epoch(worker, run, first, state):
+    model = Model()
+    sgd = torch.optim.SGD(model.parameters(), lr=1, momentum=0.5)
+    optimizer = pt.Optimizer(sgd, model, worker, run=run)
     schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+    optimizer.param_groups[0]["lr"] *= 0.25**first
     trained = False
-    for epoch in optimizer.epochs("days", 100, state):
+    for epoch in (first + it for it in optimizer.epochs("days", 100, state)):
         if trained:
             break
         day = paceline.Pass(f"day {epoch}", 8, 4, fingerprint="rows")

@@ -73,12 +73,15 @@ def train(worker, chapter, seeds):
 
 
 def train_module(worker):
-    """Buffers and a scheduler's position are tables. Returns the rate that it ends with."""
+    """Goes on after the recorded chapters, of two steps each. Returns the rate that it ends with.
+
+    They have kept their scheduler's position in a table, which is no longer read.
+    """
     model = torch.nn.ModuleDict({"norm": torch.nn.BatchNorm1d(2)})
-    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1, momentum=0.5), model, worker)
-    schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
-    # Up to 0.7.0 a schedule with no name went on too, and was stored as the name "".
-    for batch in optimizer.steps(torch.arange(16.0).reshape(2, 4, 2), schedule=""):
+    sgd = torch.optim.SGD(model.parameters(), lr=1, momentum=0.5)
+    schedule = torch.optim.lr_scheduler.LambdaLR(sgd, lambda at: 0.5 ** (2 * len(CHAPTERS) + at))
+    optimizer = pt.Optimizer(sgd, model, worker, scheduler=schedule, run="going on")
+    for batch in optimizer.steps(torch.arange(16.0).reshape(2, 4, 2)):
         optimizer.zero_grad()
         model.norm(batch)
         model.norm.bias.sum().backward()  # Exact on any CPU.
@@ -116,7 +119,7 @@ def train_passes(worker, job, chapter, steps=None):
     return {name: sorted(examples) for name, examples in trained.items()}
 
 
-def tell(job, chapter, train_module=train_module):
+def tell(job, chapter, train_module):
     for number in range(DEPARTED):
         with paceline.connect(job, name=f"{chapter}{number}") as worker:
             worker.begin().push(cursor=f"{chapter} {number}".encode()).wait(60)

@@ -37,6 +37,7 @@ TRAININGS = {
     "jobs-9.tar.xz": format3,
     "jobs-10.tar.xz": format3,
 }
+OF_FORMAT_3 = [it for it in ARCHIVES if TRAININGS[it.name] is format3]
 
 
 def x509(pem, *options):
@@ -175,7 +176,7 @@ def test_a_checkpoint_is_exported(stored):
     assert_same_tensors(stored / "again.safetensors", stored / "model.safetensors")
 
 
-@pytest.mark.parametrize("archive", ARCHIVES[2:], ids=lambda it: it.name.removesuffix(".tar.xz"))
+@pytest.mark.parametrize("archive", OF_FORMAT_3, ids=lambda it: it.name.removesuffix(".tar.xz"))
 def test_averages_and_a_models_state_are_exported(stored):
     again = stored / "again.safetensors"
     story.run("", "export", again, "--from", stored / "checkpoint", "--averaged")
