@@ -29,7 +29,7 @@ def script(job, launch):
     schedule = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: step + 1)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     for batch in (
-        optimizer.steps(paceline.Pass("all", ITEMS, 1, fingerprint="data"))
+        optimizer.steps(paceline.Pass("all", ITEMS, 1, fingerprint="data"), scheduler=schedule)
         if job
         else zip(range(ITEMS))
     ):

@@ -23,7 +23,7 @@ def trainer(job, rank, count, results):
     optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1.0), model, worker, rank=rank)
     decay = torch.optim.lr_scheduler.LinearLR(optimizer, 1.0, 0.0, STEPS)
     for _batch in optimizer.steps(
-        paceline.Pass("day 1", WORKERS * STEPS, batch=1, fingerprint="items")
+        paceline.Pass("day 1", WORKERS * STEPS, batch=1, fingerprint="items"), scheduler=decay
     ):
         optimizer.zero_grad()
         model(torch.ones(1)).sum().backward()

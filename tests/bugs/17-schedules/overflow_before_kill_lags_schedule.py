@@ -24,7 +24,9 @@ def script(job, killed_at=None):
         optimizer = pt.Optimizer(optimizer, model, paceline.connect(job, name="w"), scaler=scaler)
     schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
     for (item,) in (
-        optimizer.steps(paceline.Pass("all", 8, 1, fingerprint="data")) if job else zip(range(8))
+        optimizer.steps(paceline.Pass("all", 8, 1, fingerprint="data"), scheduler=schedule)
+        if job
+        else zip(range(8))
     ):
         optimizer.zero_grad()
         scaler.scale(model.weight.sum() * (1e38 if item == 4 else 1)).backward()

@@ -26,7 +26,9 @@ def trainer(job, rank, results):
         for day in range(PASSES):
             if day == 0 or not CONTROL:
                 warm_up = torch.optim.lr_scheduler.LinearLR(rows, 0.5, 1.0, 5)
-            for _batch in optimizer.steps(paceline.Pass(f"day {day}", WORKERS * STEPS, batch=1)):
+            for _batch in optimizer.steps(
+                paceline.Pass(f"day {day}", WORKERS * STEPS, batch=1), scheduler=[decay, warm_up]
+            ):
                 optimizer.zero_grad()
                 model(torch.zeros(1)).square().sum().backward()
                 time.sleep(0.04 * (1, 3)[rank])  # One worker is three times slower.
@@ -36,7 +38,7 @@ def trainer(job, rank, results):
         results.put(decay.last_epoch)
     except paceline.InvalidArgument as error:
         print("refused:", error)
-        results.put(PASSES * STEPS)
+        results.put(0)
     worker.close()
 
 

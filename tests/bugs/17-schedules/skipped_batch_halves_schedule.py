@@ -23,7 +23,7 @@ def trainer(job, rank, results):
     optimizer = pt.Optimizer(sgd, model, worker, rank=rank, workers=WORKERS)
     decay = torch.optim.lr_scheduler.LinearLR(optimizer, 1.0, 0.0, STEPS)
     for index, _batch in enumerate(
-        optimizer.steps(paceline.Pass("day 1", WORKERS * STEPS, batch=1))
+        optimizer.steps(paceline.Pass("day 1", WORKERS * STEPS, batch=1), scheduler=decay)
     ):
         optimizer.zero_grad()
         model(torch.ones(1)).sum().backward()

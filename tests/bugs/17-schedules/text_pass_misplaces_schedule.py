@@ -23,7 +23,7 @@ def trainer(job, rank, folder, results):
     model, worker = nn.Linear(1, 1), paceline.connect(job)
     optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1.0), model, worker, rank=rank)
     decay = torch.optim.lr_scheduler.LinearLR(optimizer, 1.0, 0.0, STEPS)
-    for _ in optimizer.steps(paceline.FilePass("logs", folder, batch=BATCH), schedule="logs"):
+    for _ in optimizer.steps(paceline.FilePass("logs", folder, batch=BATCH), scheduler=decay):
         optimizer.zero_grad()
         model(torch.ones(1)).sum().backward()
         optimizer.step()

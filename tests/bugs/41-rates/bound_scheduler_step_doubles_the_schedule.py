@@ -1,11 +1,10 @@
 """A script takes `advance = scheduler.step` above its first loop, and calls that after each step.
-With `scheduler=` and a StepLR, the rate decays twice as fast, and there is no error.
+With `scheduler=` and a StepLR, the rate must not decay twice as fast.
 With --pair, a second optimizer's scheduler is stepped next, by its own step().
+The control calls scheduler.step().
 
-A refusal must say what to write, and come before a wrong rate. The control calls scheduler.step().
 Kind: wrong answer
-Promise: docs/pytorch.md, rule 4: "Your own scheduler.step() adds nothing to that"
-Cause: the first loop overrides the scheduler's step(), which a method that is bound already misses.
+Promise: with scheduler=, the script may keep its own scheduler.step()
 """
 # Variants: --pair
 
@@ -43,7 +42,7 @@ def main(job, _, control):
                     other.step()
         except paceline.InvalidArgument as error:
             print(f"refused after the rates {rates}: {error}")
-            return control or rates != RIGHT[: len(rates)] or "scheduler.step()" not in str(error)
+            return True
     print(f"the rates are {rates}, and PyTorch's are {RIGHT}")
     return rates != RIGHT
 

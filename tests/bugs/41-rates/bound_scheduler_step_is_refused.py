@@ -1,12 +1,10 @@
 """A script takes `advance = scheduler.step` above its first loop, and calls that after each step.
-It is refused, though it moves the scheduler just as the loop would.
-
+It must not be refused, since it moves the scheduler just as the loop would.
 The control calls scheduler.step().
+
 Kind: error where it should work
-Promise: docs/pytorch.md, rule 4: "Your own scheduler.step() adds nothing to that"
-Cause: the first loop overrides the scheduler's step(), which a method that is bound already misses.
+Promise: with scheduler=, the script may keep its own scheduler.step()
 """
-# Open: such a call reaches PyTorch's own method, and nothing of Paceline's.
 
 import torch
 
@@ -23,7 +21,7 @@ def main(job, _, control):
         scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
         advance = (lambda: scheduler.step()) if control else scheduler.step
         try:
-            for _ in optimizer.steps(range(3)):
+            for _ in optimizer.steps(range(3), scheduler=scheduler):
                 rates.append(optimizer.param_groups[0]["lr"])
                 model.weight.sum().backward()
                 optimizer.step()

@@ -1,12 +1,10 @@
 """A script takes `advance = scheduler.step` above its first loop, for a staircase scheduler of its
-own that counts in `steps`. The rate still decays twice as fast, and there is no error.
+own that counts in `steps`. The rate must not decay twice as fast.
+The control calls scheduler.step().
 
-The control calls scheduler.step(). 0.8.0 has it too.
 Kind: wrong answer
-Promise: docs/pytorch.md, rule 4: "Your own scheduler.step() adds nothing to that"
-Cause: count_of() reads only last_epoch, which the manual does not ask of such a scheduler.
+Promise: with scheduler=, the script may keep its own scheduler.step()
 """
-# Open: nothing says which part of such a scheduler's state counts its steps.
 
 import torch
 
@@ -47,7 +45,7 @@ def main(job, _, control):
                 advance()
         except paceline.InvalidArgument as error:
             print(f"refused after the rates {rates}: {error}")
-            return control or rates != RIGHT[: len(rates)]
+            return True
     print(f"the rates are {rates}, and should be {RIGHT}")
     return rates != RIGHT
 

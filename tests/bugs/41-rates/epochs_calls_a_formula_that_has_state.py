@@ -14,6 +14,7 @@ import contextlib
 import sys
 
 import torch
+from rated import train
 
 import paceline
 import paceline.torch as pt
@@ -42,11 +43,7 @@ def launch(job, control, dies_in=None):
         for epoch in optimizer.epochs("run", 4):
             if epoch == dies_in:
                 raise MemoryError
-            before = model[0].item()
-            for _ in optimizer.steps(paceline.Pass(f"run {epoch}", 1, 1, fingerprint="data")):
-                (-model[0].sum()).backward()
-                optimizer.step()
-            rates.append(round(model[0].item() - before, 4))
+            rates += train(model[0], optimizer, f"run {epoch}")
             decay.step()
     return rates
 

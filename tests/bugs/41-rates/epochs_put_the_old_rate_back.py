@@ -1,62 +1,42 @@
 """A script goes through all days, each in epochs(). On the second day it is launched with lr=0.01
-in place of 1. Passing over yesterday's finished epochs puts 1 back, and today's train at 100 times
-the script's rate with no word. With --amid, the launch with the lower rate goes on in unfinished
-epochs, as after a divergence. With --clip, that launch adds clip_norm=0.01 instead, which is set to
-None.
+in place of 1, and passing over yesterday's finished epochs would put 1 back. With --amid it would
+go on in unfinished epochs, as after a divergence. With --clip it adds clip_norm=0.01 instead.
+Each must be refused, and a new run must then train as the script says.
+The control begins that run at once.
 
-The control loops over range().
-Promise: docs/pytorch.md: "A script that names a rate which is new to the job trains at that"
-Cause: Rates.restore() loads lr, paceline_named_lr and clip_norm though no epoch has changed them.
-Kind: wrong answer
+Promise: a known name with other rates or scheduler settings is refused
+Kind: wrong answer, in silence
 """
 # Variants: --amid --clip
 
-import contextlib
 import sys
 
-import torch
-
-import paceline
-import paceline.torch as pt
+from rated import is_refused, launch, train
 
 import verdict
 
 
-@contextlib.contextmanager
-def launch(job, lr=1.0, **options):
-    model = torch.nn.ParameterList([torch.zeros(1)])
-    with paceline.connect(job) as worker:
-        yield model[0], pt.Optimizer(torch.optim.SGD(model, lr), model, worker, **options)
+def script(job, days, count, dies_in=None, **options):
+    rates = []
+    with launch(job, **options) as (weight, optimizer):
+        for day in days:
+            for epoch in optimizer.epochs(f"day {day}", count):
+                if epoch == dies_in:
+                    raise MemoryError
+                rates += train(weight, optimizer, f"day {day}, {epoch}")
+    return rates
 
 
-def train(weight, optimizer, name):
-    """One step, which adds the rate to the weight."""
-    for _ in optimizer.steps(paceline.Pass(name, 1, 1, fingerprint=name)):
-        (-weight.sum()).backward()
-        optimizer.step()
-
-
-def main(job, scratch, control):
+def main(job, _, control):
     clips = "--clip" in sys.argv
     is_amid = clips or "--amid" in sys.argv
-    for today, options in enumerate([{}, {"clip_norm": 0.01} if clips else {"lr": 0.01}]):
-        try:
-            with (
-                contextlib.suppress(KeyboardInterrupt),
-                launch(job, **options) as (weight, optimizer),
-            ):
-                for day in range(1 if is_amid else today + 1):
-                    count = 2 if is_amid else 1
-                    for epoch in range(count) if control else optimizer.epochs(f"day {day}", count):
-                        if epoch > today:
-                            raise KeyboardInterrupt
-                        train(weight, optimizer, f"day {day}, {epoch}")
-                got = round(weight.item(), 3)
-        except paceline.InvalidArgument as error:
-            print("refused:", error)
-            return control
-    print(f"expected: 1.01; the job: {got}")
-    return got != 1.01
+    count, options = 2 if is_amid else 1, {"clip_norm": 0.01} if clips else {"lr": 0.01}
+    script(job, [0], count, dies_in=1)
+    days = [0] if is_amid else [0, 1]
+    if not (control or is_refused(job, "run=", script, days, count, **options)):
+        return True
+    print(rates := script(job, [1], 1, run="day 1", takes_over=is_amid, **options))
+    return rates != [0.01]
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

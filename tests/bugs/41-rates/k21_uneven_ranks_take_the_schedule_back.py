@@ -1,14 +1,9 @@
-"""In lockstep `epochs()`, if rank 0 has 9 batches of its own and rank 1 has 10, an unnamed schedule
-goes back a step at each epoch's end.
+"""In lockstep `epochs()`, rank 0 has 9 batches of its own and rank 1 has 10. The schedule must not
+go back a step at each epoch's end. With --control both ranks have 10 batches.
 
-Its 40 steps end at position 36, and nothing is refused. With --control both ranks have 10 batches.
 Kind: wrong answer
 Needs: plain use
-Promise: A1 and A2 (docs/pytorch.md, first lines): one process's result on the joined batches, or an
-  error. Rule 6 advises `schedule=` for such ranks, "or each counts its own steps", but rank 1 does
-  not even keep its own count.
-Cause: python/paceline/torch/loop/schedule.py:Schedule.finish leaves an unnamed schedule at the
-  rank's own count, and the epoch's end gives rank 0's to all.
+Promise: one process's result on the joined batches
 """
 
 import torch
@@ -28,7 +23,12 @@ def train(job, rank, firsts, refused):
     try:
         with paceline.connect(job) as worker:
             optimizer = pt.Optimizer(
-                torch.optim.SGD(model.parameters(), lr=1), model, worker, rank=rank
+                torch.optim.SGD(model.parameters(), lr=1),
+                model,
+                worker,
+                rank=rank,
+                workers=2,
+                resume=False,
             )
             decay = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: 1 - step / 40)
             for epoch in optimizer.epochs("run", EPOCHS, timeout=30):
@@ -37,7 +37,7 @@ def train(job, rank, firsts, refused):
                 ):
                     if item == 0:
                         firsts[rank][epoch] = optimizer.param_groups[0]["lr"]
-                    (-model.weight.sum()).backward()
+                    optimizer.backward(-model.weight.sum(), 1)
                     optimizer.step()
     except paceline.InvalidArgument as error:
         print("refused:", error)
@@ -51,7 +51,7 @@ def main():
         for rank in ranks:
             rank.join(60)
         if refused.is_set():
-            return False
+            return True
         forks.finish(*ranks)
         got = paceline.observe(job).read({"weight": None})["weight"].item()
     print(

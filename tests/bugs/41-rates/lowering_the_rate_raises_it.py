@@ -24,7 +24,9 @@ def rates(job, lr, steps):
     """Yields how far each step has moved a weight whose gradient is 1."""
     model = nn.Linear(1, 1, bias=False)
     with paceline.connect(job) as worker:
-        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=lr), model, worker)
+        optimizer = pt.Optimizer(
+            torch.optim.SGD(model.parameters(), lr=lr), model, worker, run=f"{steps} steps"
+        )
         for _ in optimizer.steps(range(steps)):
             before = model.weight.item()
             model.weight.sum().backward()
@@ -42,7 +44,7 @@ def main(job, _, control):
                 paceline.set_lr(0.005, job)
     except ValueError as error:
         print("refused:", error)
-        return False
+        return True
     shown = [it["lr"] for it in paceline.status(job)["tables"] if it["name"] == "weight"]
     print(f"day 2 began at {seen[0]} and ended at {seen[-1]}. status shows {shown}")
     return seen[-1] != 0.005

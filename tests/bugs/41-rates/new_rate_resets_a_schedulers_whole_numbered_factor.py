@@ -1,24 +1,18 @@
-"""A scheduler of the script's own begins with `self.factor = 1` and has halved it. A relaunch names
-twice the rate. The factor goes back to 1, so it trains at twice the rate that is due, for good.
+"""A scheduler of the script's own begins with `self.factor = 1`, or 1.0 with --float, and has
+halved it. A relaunch that names twice the rate must be refused. With `paceline lr` in its place,
+the factor must stay halved. The control goes straight to that.
 
-Only --float, where the factor begins at 1.0, is open. The control relaunches with three times the
-rate.
+Promise: a known name with other rates or scheduler settings is refused
 Kind: wrong answer, in silence
-Needs: plain use
-Promise: docs/pytorch.md: "Any other rate is their new base, and they go on in proportion to it"
-Cause: Renaming._has_followed takes state whose fresh value is the saved one times the rates' ratio
-  for a setting that follows the rate.
 """
-# Open: wrong answer.
 # Variants: --float
 
-import math
 import sys
 
 import torch
+from rated import is_refused, launch, train
 
 import paceline
-import paceline.torch as pt
 
 import verdict
 
@@ -34,26 +28,23 @@ class Halving(torch.optim.lr_scheduler.LRScheduler):
         return [it * self.factor for it in self.base_lrs]
 
 
-def launch(job, lr, count):
-    model, rates = torch.nn.ParameterList([torch.zeros(1)]), []
-    with paceline.connect(job) as worker:
-        optimizer = pt.Optimizer(torch.optim.SGD(model, lr), model, worker)
+def script(job, lr, count):
+    rates = []
+    with launch(job, lr) as (weight, optimizer):
         decay = Halving(optimizer)
         for epoch in optimizer.epochs("run", count):
-            before = model[0].item()
-            for _ in optimizer.steps(paceline.Pass(f"run {epoch}", 1, 1, fingerprint="data")):
-                (-model[0].sum()).backward()
-                optimizer.step()
-            rates.append(round(model[0].item() - before, 4))
+            rates += train(weight, optimizer, f"run {epoch}")
             decay.step()
     return rates
 
 
 def main(job, _, control):
-    lr = 0.3 if control else 0.2
-    first, second = launch(job, 0.1, 2), launch(job, lr, 5)
-    print("with 0.1:", first, f"and then with {lr}:", second)
-    return not all(math.isclose(it, lr / 2) for it in second)
+    script(job, 0.1, 2)
+    if not (control or is_refused(job, "paceline lr", script, 0.2, 5)):
+        return True
+    paceline.set_lr(0.2, job)
+    print("after `paceline lr 0.2`:", rates := script(job, 0.1, 5))
+    return rates != [0.1] * 3
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

@@ -1,15 +1,13 @@
-"""A restart makes its optimizer with the rate that it had reached. The dense weights go on at that,
-but a table with its own optimizer goes back to its first rate: 8 for 1.
+"""A restart makes its optimizer with the rate that it had reached, so a table with its own
+optimizer would go back to its first rate. That must be refused, and with the base rate the rows'
+decay must go on. The control names the base rate at once.
 
-The control names the base rate.
-Promise: docs/pytorch.md: the saved rates go on as they are if a launch names "the very rate that
-they had reached"; rows with their own optimizer follow the group's schedule
-Cause: their scale is the group's `lr` over its paceline_named_lr, which is now the reached rate.
+Promise: a known name with other rates or scheduler settings is refused
 Kind: wrong answer, in silence
 """
-# Open: wrong answer.
 
 import torch
+from rated import is_refused
 
 import paceline
 import paceline.torch as pt
@@ -25,18 +23,19 @@ def launch(job, lr, count):
         optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr), model, worker)
         decay = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
         for epoch in optimizer.epochs("run", count):
-            before = model["rows"](ids).item()
             for _ in optimizer.steps(paceline.Pass(f"run {epoch}", 1, 1, fingerprint="data")):
-                (-model["rows"](ids).sum()).backward()
+                (-(before := model["rows"](ids).sum())).backward()
                 optimizer.step()
-            moves.append(round(model["rows"](ids).item() - before, 3))
+            moves.append(round(model["rows"](ids).item() - before.item(), 3))
             decay.step()
         return moves, optimizer.param_groups[0]["lr"]
 
 
 def main(job, _, control):
     moves, reached = launch(job, 1, 3)
-    moves += launch(job, 1 if control else reached, 5)[0]
+    if not (control or is_refused(job, "as it began", launch, reached, 5)):
+        return True
+    moves += launch(job, 1, 5)[0]
     print("the rows' rates by epoch:", moves)
     return moves != [8, 4, 2, 1, 0.5]
 

@@ -1,58 +1,47 @@
-"""An unchanged script is restarted, and trains at four times its rate.
+"""Two epochs follow a OneCycleLR, and each later one makes a scheduler of its own, which a restart
+would lack. That must be refused before its loop trains. With one SequentialLR above epochs(), a
+restart must have the rates of an unbroken launch. The control leaves out the first script.
 
-Its first two epochs follow a OneCycleLR that is made above epochs(). It then sets `lr` and
-`initial_lr` to 0.01, and each later epoch makes a LambdaLR of its own. With --cycle it makes a
-second, lower OneCycleLR in the third epoch instead, and holds its last rate: the restart has ten
-times that. The control does not crash.
-Promise: docs/pytorch.md: "the job saves `state`, the rates and the schedulers"; a program that
-follows 0.8.0's manual keeps working
-Cause: an attempt at another fix, which is undone. See the journal.
+Promise: the job saves the rates and the schedulers with each epoch
 Kind: wrong answer, in silence
 """
-# Variants: --cycle
 
-import contextlib
-import sys
-
-import torch
-from torch.optim.lr_scheduler import LambdaLR, OneCycleLR
-
-import paceline
-import paceline.torch as pt
+from rated import is_refused, launch, train
+from torch.optim.lr_scheduler import LambdaLR, OneCycleLR, SequentialLR
 
 import verdict
 
 
-def launch(job, name, dies_in=None):
-    model, rates = torch.nn.ParameterList([torch.zeros(1)]), []
-    with contextlib.suppress(MemoryError), paceline.connect(job) as worker:
-        optimizer = pt.Optimizer(torch.optim.SGD(model, 1), model, worker)
-        cycle = OneCycleLR(optimizer, 1, 4, cycle_momentum=False)
-        for epoch in optimizer.epochs(name, 5):
+def cycle(optimizer):
+    return OneCycleLR(optimizer, 1, 4, cycle_momentum=False)
+
+
+def in_each_epoch(job, count):
+    with launch(job, run="in each epoch") as (weight, optimizer):
+        first = cycle(optimizer)
+        for epoch in optimizer.epochs("run", count):
+            scheduler = first if epoch < 2 else LambdaLR(optimizer, lambda step: 1 - step / 4)
+            train(weight, optimizer, f"first {epoch}", 2, scheduler=scheduler)
+
+
+def in_sequence(job, run, dies_in=None):
+    rates = []
+    with launch(job, run=run, takes_over=True) as (weight, optimizer):
+        parts = [cycle(optimizer), LambdaLR(optimizer, lambda step: 1 - step % 2 / 4)]
+        scheduler = SequentialLR(optimizer, parts, [4])
+        for epoch in optimizer.epochs("run", 5):
             if epoch == dies_in:
                 raise MemoryError
-            if epoch < 2:
-                scheduler = cycle
-            elif "--cycle" in sys.argv:
-                scheduler = (
-                    OneCycleLR(optimizer, 0.1, 4, cycle_momentum=False) if epoch == 2 else []
-                )
-            else:
-                optimizer.param_groups[0].update(
-                    {"lr": 0.01, "initial_lr": 0.01} if epoch == 2 else {}
-                )
-                scheduler = LambdaLR(optimizer, lambda step: 1 - step / 4)
-            data = paceline.Pass(f"{name} {epoch}", 2, 1, fingerprint="data")
-            for _ in optimizer.steps(data, scheduler=scheduler):
-                rates.append(round(optimizer.param_groups[0]["lr"], 5))
-                (-model[0].sum()).backward()
-                optimizer.step()
+            rates += train(weight, optimizer, f"{run} {epoch}", 2, scheduler=scheduler)
     return rates
 
 
 def main(job, _, control):
-    whole = launch(job, "whole")
-    parts = launch(job, "parts", None if control else 3) + launch(job, "parts")
+    in_each_epoch(job, 2)
+    if not (control or is_refused(job, "above epochs()", in_each_epoch, 5)):
+        return True
+    whole = in_sequence(job, "whole")
+    parts = in_sequence(job, "parts", dies_in=3) + in_sequence(job, "parts")
     print("in one launch:", whole, "\nwith a restart:", parts)
     return whole != parts
 

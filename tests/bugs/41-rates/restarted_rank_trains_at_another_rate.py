@@ -1,12 +1,10 @@
 """Rank 1 of two dies, and its restart makes the optimizer with the present rate, as from a
-checkpoint of its own. From the next change by ReduceLROnPlateau on, the ranks have unlike rates.
-
+checkpoint of its own. That must be refused. With the first rate, the ranks must stay alike through
+the changes of a ReduceLROnPlateau.
 With --first it is rank 0 that dies, and with --alone only rank 0 steps the scheduler. With --twice
-the restart dies too, an epoch later. The control names the first rate again.
-Promise: docs/pytorch.md: "the job saves `state`, the rates and the schedulers, and all workers get
-them", in proportion to a new rate "unless it is the very rate that they had reached"
-Cause: the restarted rank keeps the reached rate as its paceline_named_lr. Renaming's exception
-lasts only while the saved rate equals that, so each later epoch's end scales the other's rates.
+the restart dies too, an epoch later. The control names the first rate at once.
+
+Promise: a known name with other rates or scheduler settings is refused
 Kind: wrong answer, in silence
 """
 # Variants: --first --alone --twice
@@ -24,6 +22,8 @@ import paceline.torch as pt
 
 import verdict
 
+REFUSED = 3
+
 
 def rank(job, folder, lr, dies_in):
     model, own = torch.nn.ParameterList([torch.zeros(1)]), int(os.environ["RANK"])
@@ -37,7 +37,7 @@ def rank(job, folder, lr, dies_in):
             with worker.paused():  # As if epochs took longer than a restart.
                 while not (folder / f"{1 - own} {epoch}").exists():
                     time.sleep(0.05)
-            for _ in optimizer.steps(range(4)):
+            for _ in optimizer.steps(paceline.Pass(f"run {epoch}", 8, 1)):
                 (-model[0].sum()).backward()
                 optimizer.step()
             if not (own and "--alone" in sys.argv):
@@ -51,12 +51,13 @@ def main(job, scratch, control):
         return subprocess.Popen(command, env=os.environ | {"RANK": own, "WORLD_SIZE": "2"})
 
     lasting, dying = "10" if "--first" in sys.argv else "01"
-    first, reached = start(lasting, 1, -1), 0.5
+    first = start(lasting, 1, -1)
     start(dying, 1, 2).wait()
+    if not control and start(dying, 0.5, -1).wait() != REFUSED:
+        return True
     if "--twice" in sys.argv:
-        start(dying, 1 if control else reached, 3).wait()
-        reached = 0.25
-    assert not start(dying, 1 if control else reached, -1).wait()
+        start(dying, 1, 3).wait()
+    assert not start(dying, 1, -1).wait()
     assert not first.wait()
     rates = [[float((scratch / f"{own} {at}").read_text()) for at in range(5)] for own in "01"]
     print("each rank's rates by epoch:", rates)
@@ -64,6 +65,10 @@ def main(job, scratch, control):
 
 
 if sys.argv[1:2] == ["rank"]:
-    rank(sys.argv[2], Path(sys.argv[3]), float(sys.argv[4]), int(sys.argv[5]))
+    try:
+        rank(sys.argv[2], Path(sys.argv[3]), float(sys.argv[4]), int(sys.argv[5]))
+    except paceline.InvalidArgument as error:
+        print("refused:", error)
+        sys.exit(REFUSED)
 else:
     verdict.conclude(verdict.on_cluster, main)

@@ -1,20 +1,13 @@
 """After `paceline lr 0.01`, rank 0 of two restarts and makes its optimizer with the rate that it
-had reached. From the next epoch, rank 1, which has run all along, trains at 100 times the
-operator's rate too.
+had reached. That must be refused, and with the base rate both ranks must keep to the operator's.
 
-In two variants the ranks' rates differ twofold for good:
 --later: with an ExponentialLR, `paceline lr` comes two epochs after that restart.
---both: there is no `paceline lr`. Rank 1 restarts in the same epoch, and names the base rate.
-The control's restart names the base rate.
-Promise: CHANGELOG: "`paceline lr` replaces the script's rate, and no restart undoes it";
-docs/pytorch.md: the rates go on as saved if a launch names "the very rate that they had reached"
-Cause: Naming._goes_on writes the peer's paceline_named_lr into the running rank's group.
-name_rates() takes that for a rate that is newer than the operator's. With a scheduler's base the
-ranks keep unlike named rates, and the operator's rate is divided by those. With --both, rank 1
-takes rank 0's named rate, at its first epoch's end, for an earlier launch's base.
+--both: there is no `paceline lr`, and rank 1 restarts in the same epoch.
+The control's restart names the base rate at once.
+
+Promise: no script overrides `paceline lr`, and a known name with other rates is refused
 Kind: wrong answer
 """
-# Open: wrong answer.
 # Variants: --later --both
 
 import math
@@ -32,6 +25,7 @@ import paceline.torch as pt
 import verdict
 
 LATER, BOTH, EPOCHS = "--later" in sys.argv, "--both" in sys.argv, 5
+REFUSED = 3
 CHANGE_IN = None if BOTH else 4 if LATER else 1
 
 
@@ -53,9 +47,9 @@ def rank(job, folder, lr, dies_in):
                 while not (folder / f"{1 - own} {epoch}").exists():
                     time.sleep(0.05)
             seen = []
-            for _ in optimizer.steps(range(8)):  # Each rank trains a weight of its own.
+            for _ in optimizer.steps(range(8), resumes_itself=True):  # Each has its own weight.
                 seen.append(model[own].item())
-                (-2 * model[own].sum()).backward()
+                optimizer.backward(-2 * model[own].sum(), 1)
                 optimizer.step()
             (folder / f"{own} {epoch}").write_text(f"{seen[-1] - seen[-2]:.3g}")
             if not LATER:
@@ -78,17 +72,23 @@ def main(scratch):
         if BOTH:
             other.wait()
             other = start("1", 1, -1)
-        verdict.need(not start("0", 1 if verdict.CONTROL else 0.5, -1).wait(), "rank 0 ends")
+        if not verdict.CONTROL and start("0", 0.5, -1).wait() != REFUSED:
+            return True
+        verdict.need(not start("0", 1, -1).wait(), "rank 0 ends")
         verdict.need(not other.wait(), "rank 1 ends")
     rates = [
         [float(Path(scratch, f"{it} {at}").read_text()) for at in range(EPOCHS)] for it in "01"
     ]
     print("each rank's true rates by epoch:", rates)
-    due, judged = 0.125 if BOTH else 0.00125, rates if LATER or BOTH else rates[1:]
-    return not all(math.isclose(it[-1], due, rel_tol=0.05) for it in judged)
+    due = 0.125 if BOTH else 0.00125
+    return not all(math.isclose(it[-1], due, rel_tol=0.05) for it in rates)
 
 
 if sys.argv[1:2] == ["rank"]:
-    rank(sys.argv[2], Path(sys.argv[3]), float(sys.argv[4]), int(sys.argv[5]))
+    try:
+        rank(sys.argv[2], Path(sys.argv[3]), float(sys.argv[4]), int(sys.argv[5]))
+    except paceline.InvalidArgument as error:
+        print("refused:", error)
+        sys.exit(REFUSED)
 else:
     verdict.conclude(verdict.in_folder, main)

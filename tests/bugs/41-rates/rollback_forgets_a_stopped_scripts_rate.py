@@ -1,16 +1,15 @@
-"""A script's new rate outlasts a later `paceline lr`, if the job was rolled back to before that
-script's first launch while it was not running.
+"""Day 2 names 0.5 where day 1 named 0.1. It is stopped and rolled back to before its first launch,
+the operator sets 0.01, and it is started again unchanged. It must not train at 0.5. Its rate is new
+to the job once more, so it is refused, and goes on as the error says.
+The control leaves out the rollback.
 
-Day 2 names 0.5 where day 1 named 0.1. It is stopped and rolled back, the operator sets 0.01, and
-it is started again unchanged. The control leaves out the rollback.
 Kind: wrong answer
 Needs: ordinary fault
-Promise: O37 (docs/cli.md, `lr`: a restarted script may name the old rate, and trains at the new)
-Cause: python/paceline/torch/loop/operator_rates.py keeps a script's rate in the job's records,
-  which a rollback takes back, so the rate is new to the job once more.
+Promise: no script overrides `paceline lr`
 """
 
 import torch
+from rated import is_refused
 
 import paceline
 import paceline.torch as pt
@@ -23,7 +22,7 @@ def launch(job, lr):
     model = torch.nn.Linear(1, 1, bias=False)
     with paceline.connect(job) as worker:
         optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=lr), model, worker)
-        for _ in optimizer.steps(range(10)):
+        for _ in optimizer.steps(range(10), resumes_itself=True):
             before = model.weight.item()
             model.weight.sum().backward()
             optimizer.step()
@@ -37,7 +36,9 @@ def main(job, folder, control):
     if not control:
         paceline.restore(folder / "saved", job, replace=True)
     paceline.set_lr(0.01, job)
-    print("the restart trains at", rate := launch(job, 0.5))
+    if not (control or is_refused(job, "lr=0.01", launch, 0.5)):
+        return True
+    print("the restart trains at", rate := launch(job, 0.5 if control else 0.01))
     return rate != 0.01
 
 

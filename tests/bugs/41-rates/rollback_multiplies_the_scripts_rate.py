@@ -1,8 +1,8 @@
 """A rollback past `paceline lr` makes a running trainer go from its rate of 0.05 to 5, though
 nobody ever named more than 0.1.
 
-The job began at 0.1. On a bad day the operator sets 0.001, the trainers are started again with
-0.05, and then the day is rolled back. The control leaves out `paceline lr`.
+The job began at 0.1. On a bad day the operator sets 0.001, then 0.05 for trainers that name
+that, and then the day is rolled back. The control leaves out `paceline lr`.
 Kind: wrong answer
 Needs: ordinary fault
 Promise: A1 (docs/pytorch.md: the result of one process, through rollbacks); docs/checkpoints.md
@@ -38,6 +38,7 @@ def main(job, folder, control):
     paceline.checkpoint(folder / "saved", job)
     if not control:
         paceline.set_lr(0.001, job)
+        paceline.set_lr(0.05, job)
     seen = []
     try:
         for rate in rates(job, 0.05, 12):
@@ -47,7 +48,8 @@ def main(job, folder, control):
     except (paceline.RolledBack, ValueError) as error:
         print("refused:", error)
     print("day 2:", seen[:9], "and after the rollback:", seen[9:])
-    return max(seen, default=0) > 0.11
+    verdict.need(len(seen) >= 9, "day 2 trains")
+    return max(seen) > 0.11
 
 
 verdict.conclude(verdict.on_cluster, main)

@@ -1,12 +1,10 @@
-"""In `epochs()`, a rank with 9 batches beside one with 10 dies at its loop's end with PyTorch's
-"Tried to step 10 times", if its `OneCycleLR` is sized by its own loader, as under DDP.
+"""In `epochs()`, one rank has 9 batches and the other 10. With a `OneCycleLR` that each sizes by
+its own loader, they would train one round at two rates, and the first would step past its end. One
+of them must be refused. With one size for both, as in the control, both must come to the end.
 
-Release 0.8.0 ran this script to its end. In the control both ranks have 10 batches.
-Kind: regression, crash
+Kind: crash
 Needs: plain use
-Promise: A1, A32; docs/pytorch.md, rule 4 ("Size the schedule as under DDP")
-Cause: python/paceline/torch/loop/schedule.py:Schedule.finish steps each rank's own scheduler to the
-  longest rank's count, past its end.
+Promise: a known name with other scheduler settings is refused
 """
 
 import torch
@@ -18,34 +16,40 @@ import forks
 import verdict
 
 
-def train(job, rank, overrun):
-    model = torch.nn.Linear(1, 1, bias=False)
-    loader = range(10 if rank == 0 or verdict.CONTROL else 9)
+def train(job, rank, run, refused):
+    model, loader = torch.nn.Linear(1, 1, bias=False), range(10 - rank)
+    sgd = torch.optim.SGD(model.parameters(), lr=1)
+    steps = len(loader) if run == "own sizes" else 10
+    cycle = torch.optim.lr_scheduler.OneCycleLR(sgd, 1, steps, cycle_momentum=False)
+    options = {"rank": rank, "workers": 2, "run": run, "resume": False, "scheduler": cycle}
     try:
         with paceline.connect(job) as worker:
-            optimizer = pt.Optimizer(
-                torch.optim.SGD(model.parameters(), lr=1), model, worker, rank=rank
-            )
-            cycle = torch.optim.lr_scheduler.OneCycleLR(
-                optimizer, 1, epochs=1, steps_per_epoch=len(loader), cycle_momentum=False
-            )
-            for _ in optimizer.epochs("run", 1, timeout=20):
-                for _ in optimizer.steps(loader, scheduler=cycle):
-                    model.weight.sum().backward()
+            optimizer = pt.Optimizer(sgd, model, worker, **options)
+            for _ in optimizer.epochs("run", 1):
+                for _ in optimizer.steps(loader):
+                    optimizer.backward(model.weight.sum(), 1)
                     optimizer.step()
-    except Exception as error:
-        print(f"rank {rank}: {error!r}")
-        if "Tried to step" in str(error):
-            overrun.set()
-        if not overrun.is_set():
-            raise
+    except paceline.InvalidArgument as error:
+        print(f"rank {rank}: {error}", flush=True)
+        verdict.need("began with" in str(error), "the refusal names the settings")
+        refused.set()
+
+
+def is_refused(run):
+    refused = forks.mp.Event()
+    with paceline.local_cluster(1, replicas=1, mode="lockstep", min_workers=2) as job:
+        ranks = [forks.start(train, job, rank, run, refused) for rank in (0, 1)]
+        if run == "one size":
+            forks.finish(*ranks)
+        else:
+            refused.wait(60)
+            for rank in ranks:  # The other one waits for it.
+                rank.kill()
+    return refused.is_set()
 
 
 def main():
-    overrun = forks.mp.Event()
-    with paceline.local_cluster(1, replicas=1, mode="lockstep", min_workers=2) as job:
-        forks.finish(*[forks.start(train, job, rank, overrun) for rank in (0, 1)])
-    return overrun.is_set()
+    return not (verdict.CONTROL or is_refused("own sizes")) or is_refused("one size")
 
 
 verdict.conclude(main)

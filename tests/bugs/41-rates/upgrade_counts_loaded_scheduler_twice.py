@@ -1,17 +1,10 @@
-"""A scheduler's state that a script saved under 0.7.0, amid a pass, has that pass's steps counted
-twice.
-
-The script keeps its scheduler in a checkpoint of its own, as ported scripts and Lightning do. It
-has no schedule name and no epochs(). It is stopped after 10 of 16 steps, and under 0.8.0 goes on at
-step 20 of the schedule, with no error. A restart under either release alone goes on at step 10.
+"""A script keeps its scheduler in a checkpoint of its own, and is stopped under 0.7.0 after 10 of
+16 steps. Loading that would count those steps twice, so it must be refused. Without the load, and
+with scheduler=, it must go on at step 10.
 
 Kind: wrong answer
 Needs: plain use (an upgrade)
-Promise: O22, CHANGELOG.md "PyTorch jobs go on with their ... rates"; docs/pytorch.md rule 4, "A
-  restarted script finds its place again"
-Cause: python/paceline/torch/loop/driven.py, Driven.hold. It knows how much of a pass a loaded
-  scheduler has had only from `paceline_positions` in its state, which 0.7.0 did not write, so it
-  takes 0 and steps all again.
+Promise: an old job goes on rightly, or is refused with its upgrade step
 """
 
 import upgrades
@@ -37,7 +30,13 @@ def before(job):
 
 
 def after(job):
-    return upgrades.launch(job, SCRIPT) or upgrades.is_wrong(job, [0.9**step for step in range(16)])
+    told = SCRIPT.replace("16))", "16), scheduler=decay)")
+    if not upgrades.is_refused(job, SCRIPT, "scheduler=it"):
+        return True
+    if not upgrades.is_refused(job, told, "stepped or loaded"):
+        return True
+    upgrades.run(job, told.replace('os.path.exists("own.pt")', "False"))
+    return upgrades.is_wrong(job, [0.9**step for step in range(16)])
 
 
 upgrades.conclude(before, after)

@@ -1,19 +1,10 @@
-"""After the upgrade, a named schedule in epochs() counts the finished epochs' steps twice, in
-silence.
-
-The script follows both manuals. It is stopped after 10 of 16 steps. 0.8.0 goes on at step 18 of the
-schedule. It takes any one of: the scheduler in `state`, the optimizer in `state` (--optimizer), a
-plateau beside it (--plateau), or `schedule=""`, which is the changelog's own upgrade step
-(--empty-name).
+"""A script with a named schedule in epochs() is stopped under 0.7.0 after 10 of 16 steps. It has
+the scheduler in `state`, or the optimizer (--optimizer), or a plateau beside it (--plateau), or the
+name "" (--empty-name). It must be refused, and a new run for what is left must count no step twice.
 
 Kind: wrong answer
 Needs: plain use (an upgrade)
-Promise: O22, CHANGELOG.md "PyTorch jobs go on with their weights, buffers, epochs, state, rates and
-  named schedules", and "`schedule=\"\"` goes on from where 0.7.0 left it"
-Cause: python/paceline/torch/state/upgrade.py, load_epoch_state. The loop replays a named schedule
-  from position 0, so the function leaves out its "scheduler/KEY" record. But it still loads the
-  same progress from `state` and from a plateau's rates, and _is_of_named_schedule takes the name ""
-  for none. Driven.hold then finds no position for the course, and steps the whole count on top.
+Promise: an old job goes on rightly, or is refused with its upgrade step
 """
 # Variants: --optimizer --plateau --empty-name
 
@@ -40,6 +31,15 @@ for epoch in optimizer.epochs("run", 4, {STATE}):
         plateau.step(1.0)
 worker.close()
 """
+REST = """
+decay = LambdaLR(sgd, lambda step: 0.9 ** (10 + step))
+optimizer = pt.Optimizer(sgd, model, worker, scheduler=decay, run="rest")
+for epoch in optimizer.epochs("run", 2):
+    rest = paceline.Pass(f"epoch {2 + epoch}", 4, 1, fingerprint="ones", if_begun="continue")
+    for batch in optimizer.steps(rest):
+        train()
+worker.close()
+"""
 
 
 def before(job):
@@ -47,7 +47,13 @@ def before(job):
 
 
 def after(job):
-    return upgrades.launch(job, SCRIPT) or upgrades.is_wrong(job, [0.9**step for step in range(16)])
+    unnamed = SCRIPT.replace(f", schedule={NAME!r}", "")
+    if not upgrades.is_refused(job, SCRIPT, "schedule= is gone"):
+        return True
+    if not upgrades.is_refused(job, unnamed, "finished 2"):
+        return True
+    upgrades.run(job, REST)
+    return upgrades.is_wrong(job, [0.9**step for step in range(16)])
 
 
 upgrades.conclude(before, after)

@@ -1,16 +1,10 @@
-"""The upgrade step for a scheduler in a loop with cursors starts the schedule again, in silence.
-
-Under 0.7.0 such a schedule needed no name. The changelog and the error say to write
-`schedule=NAME`, "so its scheduler must go on too". With that, the data goes on at batch 10 and the
-schedule at step 0, so a half-trained model is back at its full rate.
+"""A loop with cursors has made 10 of its schedule's 16 steps under 0.7.0. It must not go on at the
+full rate in silence: its cursor= is refused before the job takes a step. The cursor stays readable,
+and a new run goes on from it.
 
 Kind: wrong answer
 Needs: plain use (an upgrade)
-Promise: O22, CHANGELOG.md "PyTorch jobs go on with their ... rates", and its row "A scheduler in a
-  loop with cursors | schedule=NAME"
-Cause: python/paceline/torch/state/upgrade.py, schedule_position gives 0 unless the name is the one
-  that 0.7.0 had, which was none. Only `schedule=""` finds it, but Schedule.require_name_for_cursor
-  in python/paceline/torch/loop/schedule.py asks for 'january'.
+Promise: an old job goes on rightly, or is refused with its upgrade step
 """
 
 import upgrades
@@ -24,6 +18,14 @@ for batch in optimizer.steps(range(int(worker.cursor or 0), 16)):
 worker.close()
 """
 AS_BEFORE, AS_TOLD = SCRIPT.replace("NAME", "None"), SCRIPT.replace("NAME", "'january'")
+REST = """
+first = int(worker.cursor)
+decay = LambdaLR(sgd, lambda step: 0.9 ** (first + step))
+optimizer = pt.Optimizer(sgd, model, worker, scheduler=decay, run="rest")
+for batch in optimizer.steps(range(first, 16)):
+    train()
+worker.close()
+"""
 
 
 def before(job):
@@ -31,10 +33,10 @@ def before(job):
 
 
 def after(job):
-    error = upgrades.launch(job, AS_BEFORE) and upgrades.launch(job, AS_TOLD)
-    if error and "schedule=''" in error:
-        error = upgrades.launch(job, SCRIPT.replace("NAME", "''"))
-    return error or upgrades.is_wrong(job, [0.9**step for step in range(16)])
+    if not upgrades.is_refused(job, AS_BEFORE, "cursor= is gone"):
+        return True
+    upgrades.run(job, REST)
+    return upgrades.is_wrong(job, [0.9**step for step in range(16)])
 
 
 upgrades.conclude(before, after)

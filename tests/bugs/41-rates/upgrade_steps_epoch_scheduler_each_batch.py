@@ -1,27 +1,19 @@
-"""A 0.7.0 script's scheduler for each epoch is stepped at every batch, in silence, so the rate
-collapses.
-
-0.7.0's manual says to name a scheduler of your own in `Optimizer(..., scheduler=it)`, and then
-followed it at whatever pace the script stepped it. In 0.8.0 that argument means "move it once a
-step". The script below halves its rate once an epoch. Unchanged under 0.8.0, it halves it at every
-batch and once more for each epoch, uses up its passes at a rate of about 0, and ends with no error.
-With --epochs it loops over epochs(). The control does what the error now says.
+"""Under 0.7.0, scheduler= could name one that the script steps once an epoch. Now the loop steps it
+at each batch, so that script must be refused at its own scheduler.step(), and not end well with a
+collapsed rate. Once it is out of scheduler=, it has its old rates. With --epochs it is in epochs().
 
 Kind: wrong answer
 Needs: plain use (an upgrade)
-Promise: O22, CHANGELOG.md "Each of these raises an error that names its step", row "A scheduler for
-  each epoch, outside epochs()". It is not among "These changes raise no error"
-Cause: python/paceline/torch/loop/schedule.py, Schedule.require_stepped checks the script's calls
-  only if the scheduler was not named, and Driven._called in driven.py lets a call between loops
-  move it once more.
+Promise: an old job goes on rightly, or is refused with its upgrade step
 """
 # Variants: --epochs
 
 import sys
+from pathlib import Path
 
 import upgrades
 
-import verdict
+import paceline
 
 EPOCHS = "optimizer.epochs('day DAY', 2, {})" if "--epochs" in sys.argv else "range(2)"
 SCRIPT = f"""
@@ -41,15 +33,14 @@ AS_TOLD = SCRIPT.replace("scheduler=decay", "scheduler=[]")
 
 
 def before(job):
-    upgrades.run(job, (AS_TOLD if verdict.CONTROL else SCRIPT).replace("DAY", "1"))
+    upgrades.run(job, SCRIPT.replace("DAY", "1"))
 
 
 def after(job):
-    if verdict.CONTROL or "scheduler=[]" in (
-        upgrades.launch(job, SCRIPT.replace("DAY", "2")) or ""
-    ):
-        upgrades.run(job, AS_TOLD.replace("DAY", "2"))
-    return upgrades.is_wrong(job, ([1] * 8 + [0.5] * 8) * 2)
+    error = upgrades.launch(job, SCRIPT.replace("DAY", "2")) or ""
+    paceline.restore(Path("saved").absolute(), job, replace=True)
+    upgrades.run(job, AS_TOLD.replace("DAY", "2"))
+    return "out of scheduler=" not in error or upgrades.is_wrong(job, ([1] * 8 + [0.5] * 8) * 2)
 
 
 upgrades.conclude(before, after)

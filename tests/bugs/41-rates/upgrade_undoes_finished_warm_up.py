@@ -1,16 +1,10 @@
-"""After the upgrade, a named warm-up that 0.7.0 had finished is undone: the rest trains at 1% of
-its rate.
-
-The script warms up over one pass, and trains a second at the rate that this has led to. It is
-stopped in the second, and gets the upgrade step for a loop that moves no scheduler, `scheduler=[]`.
-0.8.0 skips the finished pass, but leaves the scheduler at its beginning. There is no error.
+"""A script warms up over one pass under a schedule= name, and is stopped under 0.7.0 in a second.
+Without that name it must not train the rest at the warm-up's first rate: it is refused, and a new
+run goes on in the second pass.
 
 Kind: wrong answer
 Needs: plain use (an upgrade)
-Promise: O22, CHANGELOG.md "PyTorch jobs go on with their ... rates and named schedules"
-Cause: python/paceline/torch/loop/named_schedule.py, NamedSchedule.end_of gives None for a pass that
-  has no leg, so Schedule.finish moves nothing. 0.7.0's position is read only in begin_step, and no
-  step follows.
+Promise: an old job goes on rightly, or is refused with its upgrade step
 """
 
 import upgrades
@@ -25,6 +19,12 @@ for batch in optimizer.steps(data("main", 12), **({"scheduler": []} if IS_NEW el
     train()
 worker.close()
 """
+REST = """
+optimizer = pt.Optimizer(sgd, model, worker, run="rest", takes_over=True)
+for batch in optimizer.steps(paceline.Pass("main", 12, 1, fingerprint="ones", if_begun="continue")):
+    train()
+worker.close()
+"""
 
 
 def before(job):
@@ -32,9 +32,11 @@ def before(job):
 
 
 def after(job):
-    return upgrades.launch(job, SCRIPT) or upgrades.is_wrong(
-        job, [min(0.01 + 0.99 * step / 4, 1) for step in range(16)]
-    )
+    told = SCRIPT.replace(', schedule="january"', "").replace('up"))', 'up"), scheduler=warm_up)')
+    if not upgrades.is_refused(job, told, "schedule= name"):
+        return True
+    upgrades.run(job, REST)
+    return upgrades.is_wrong(job, [min(0.01 + 0.99 * step / 4, 1) for step in range(16)])
 
 
 upgrades.conclude(before, after)

@@ -1,18 +1,10 @@
-"""The upgrade undoes `paceline lr` in a job with a plateau: it trains at 100 times the operator's
-rate.
-
-The operator lowers the rate from 1 to 0.01 within an epoch, and then upgrades. The same script goes
-on at the old rate for all remaining epochs, with no warning. A restart under either release alone
-keeps the operator's rate. With --optimizer, there is no plateau, and the script sets rates by hand
-and has the optimizer in `state`, as 0.7.0's manual says to.
+"""Under 0.7.0 a plateau has halved the rate, and the operator has then lowered it from 1 to 0.01.
+The old epochs are refused, and a new run for what is left must keep to the operator's rate.
+With --optimizer there is no plateau: the script sets rates by hand, with the optimizer in `state`.
 
 Kind: wrong answer
 Needs: plain use (an upgrade)
-Promise: O22, CHANGELOG.md "PyTorch jobs go on with their ... rates"; O37, docs/cli.md "A restarted
-  script may name the old rate or the new, and trains at the new"
-Cause: python/paceline/torch/state/upgrade.py, _set_options. It copies the saved `lr` and drops
-  `paceline_base_rate`, which 0.7.0 saved beside it, and by which Groups.at_job_rates scales it. The
-  stale rate is then pushed as an lr_scale of 100.
+Promise: an old job goes on rightly, or is refused with its upgrade step
 """
 # Variants: --optimizer
 
@@ -35,6 +27,16 @@ for epoch in optimizer.epochs("run", 4, {{}} if plateau else {{"optimizer": opti
         optimizer.param_groups[0]["lr"] /= 2
 worker.close()
 """
+REST = """
+optimizer = pt.Optimizer(sgd, model, worker, run="rest")
+optimizer.param_groups[0]["lr"] = 0.5
+for epoch in optimizer.epochs("run", 2):
+    rest = paceline.Pass(f"epoch {2 + epoch}", 4, 1, fingerprint="ones", if_begun="continue")
+    for batch in optimizer.steps(rest):
+        train()
+    optimizer.param_groups[0]["lr"] /= 2
+worker.close()
+"""
 
 
 def before(job):
@@ -44,8 +46,10 @@ def before(job):
 
 
 def after(job):
-    rates = [1] * 8 + [0.5] * 2 + [0.005] * 2 + [0.0025] * 4
-    return upgrades.launch(job, SCRIPT) or upgrades.is_wrong(job, rates)
+    if not upgrades.is_refused(job, SCRIPT, "'lr': 0.5"):
+        return True
+    upgrades.run(job, REST)
+    return upgrades.is_wrong(job, [1] * 8 + [0.5] * 2 + [0.005] * 2 + [0.0025] * 4)
 
 
 upgrades.conclude(before, after)

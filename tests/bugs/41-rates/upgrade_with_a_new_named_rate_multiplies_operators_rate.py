@@ -1,14 +1,9 @@
-"""After an upgrade amid epochs(), `paceline lr 0.5` trains at 5 if the script's lr was lowered.
-
-The first epoch runs under 0.8.0 with lr=1. The script is relaunched after the upgrade with lr=0.1,
-and epochs() gives it the saved rate of 1 again. The operator's 0.5 is then multiplied by 1 / 0.1.
+"""The first epoch runs under 0.8.0 with lr=1. After the upgrade the old epochs are refused, and a
+new run has lr=0.1. `paceline lr 0.5` must then train at 0.5, and not at 5.
 
 Kind: wrong answer
 Needs: plain use (an upgrade)
-Promise: O22; CHANGELOG.md, "`paceline lr` replaces the script's rate"
-Cause: python/paceline/torch/loop/groups.py:Groups.upgraded drops the saved `paceline_base_rate` if
-  the script names a rate that the table has not had. The saved `lr` is restored all the same, and
-  is then divided by the new named rate.
+Promise: an old job goes on rightly, or is refused with its upgrade step
 """
 
 import upgrades
@@ -29,9 +24,14 @@ def before(job):
 
 
 def after(job):
-    upgrades.run(job, SCRIPT.format(0.1, 2))
+    if not upgrades.is_refused(job, SCRIPT.format(0.1, 2), "run=NAME"):
+        return True
+    rest = SCRIPT.replace("worker)", "worker, run='rest')")
+    rest = rest.replace("range(1)", "data(str(epoch), 1)")
+    upgrades.run(job, rest.format(0.1, 1))
     paceline.set_lr(0.5, job)
-    return upgrades.launch(job, SCRIPT.format(0.1, 3)) or upgrades.is_wrong(job, [1, 0.1, 0.5])
+    upgrades.run(job, rest.format(0.1, 2))
+    return upgrades.is_wrong(job, [1, 0.1, 0.5])
 
 
 upgrades.conclude(before, after, release="0.8.0")

@@ -1,15 +1,11 @@
-"""A restart that loads an optimizer's state_dict() from 0.8.0 ignores `paceline lr`.
-
-A script with lr=1 and no scheduler saves its optimizer under 0.8.0, as Lightning's checkpoints do.
-The job is upgraded, and the operator lowers the rate to 0.1. The restart loads that state, and
-trains at 1. With --before, the operator's command comes before the upgrade. With --halved, the
-script has halved its rate before it saves.
+"""A script with lr=1 saves its optimizer under 0.8.0. After the upgrade the operator lowers the
+rate to 0.1, or with --before ahead of it. With --halved, the script has halved its rate before it
+saves. Loading that state must be refused, and without it the script must keep to the operator's
+rate.
 
 Kind: wrong answer
 Needs: plain use (an upgrade)
-Promise: O22; docs/pytorch.md, "The change lasts through restarts"
-Cause: python/paceline/torch/loop/groups.py:Groups.upgrade_loaded takes the operator's latest rate
-  for the one that the saved `lr` has in it, even if that came after the state was saved.
+Promise: an old job goes on rightly, or is refused with its upgrade step
 """
 # Variants: --before --halved
 
@@ -41,7 +37,11 @@ def before(job):
 def after(job):
     if "--before" not in sys.argv:
         paceline.set_lr(0.1, job)
-    return upgrades.launch(job, SCRIPT) or upgrades.is_wrong(job, [1, 0.1 * FACTOR])
+    if not upgrades.is_refused(job, SCRIPT, "Do not load it"):
+        return True
+    load = 'optimizer.load_state_dict(torch.load("optimizer.pt"))'
+    upgrades.run(job, SCRIPT.replace(load, f'optimizer.param_groups[0]["lr"] = {FACTOR}'))
+    return upgrades.is_wrong(job, [1, 0.1 * FACTOR])
 
 
 upgrades.conclude(before, after, release="0.8.0")

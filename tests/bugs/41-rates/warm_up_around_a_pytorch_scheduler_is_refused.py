@@ -1,15 +1,10 @@
 """A warm-up of the script's own, which is no LRScheduler, holds a StepLR and is named as
-scheduler=. The loop moves it, and then refuses because "the script has stepped a StepLR". The
-script never calls a scheduler's step(), and it has done what the error advises.
-
+scheduler=. The loop must move both, and not take the StepLR for one that the script has stepped.
 In the control the same class derives from LRScheduler.
+
 Kind: needless error
-Promise: docs/pytorch.md, rule 4: "A scheduler that is not PyTorch's must be named, and needs
-step(), state_dict() and load_state_dict()"
-Cause: schedulers_of() leaves out only the parts of PyTorch's own schedulers, so Schedule._still has
-the StepLR that the named one holds.
+Promise: scheduler= takes any scheduler with step(), state_dict() and load_state_dict()
 """
-# Open: the held scheduler counts as one of the script's, also in other loops and in saved state.
 
 import torch
 from torch.optim.lr_scheduler import LRScheduler, StepLR

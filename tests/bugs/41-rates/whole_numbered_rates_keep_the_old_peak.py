@@ -1,37 +1,31 @@
-"""A run with CyclicLR(lr / 10, lr) is launched with lr=1 and again with lr=2, both ints. Its base
-follows, and its peak stays at 1. The control writes 2.0.
+"""A run with CyclicLR(lr / 10, lr) is launched with lr=1, an int, and again with lr=2. That must
+be refused, and not go on with the old peak. A new run then has the new peak.
+The control begins that run at once.
 
-Promise: docs/pytorch.md: "In `epochs()`, the saved rates go on in proportion to it"
-Cause: Renaming._has_followed() takes two whole numbers for counts, also in `max_lrs`.
+Promise: a known name with other rates or scheduler settings is refused
 Kind: wrong answer, in silence
 """
-# Open: wrong answer.
 
 import torch
-
-import paceline
-import paceline.torch as pt
+from rated import is_refused, launch, train
 
 import verdict
 
 
-def launch(job, lr, count):
-    model, rates = torch.nn.ParameterList([torch.zeros(1)]), []
-    with paceline.connect(job) as worker:
-        optimizer = pt.Optimizer(torch.optim.SGD(model, lr), model, worker)
+def script(job, lr, count, run=""):
+    rates = []
+    with launch(job, lr, run=run) as (weight, optimizer):
         cycle = torch.optim.lr_scheduler.CyclicLR(optimizer, lr / 10, lr, 2, cycle_momentum=False)
         for epoch in optimizer.epochs("run", count):
-            data = paceline.Pass(f"run {epoch}", 4, 1, fingerprint="data")
-            for _ in optimizer.steps(data, scheduler=cycle):
-                rates.append(round(optimizer.param_groups[0]["lr"], 4))
-                (-model[0].sum()).backward()
-                optimizer.step()
+            rates += train(weight, optimizer, f"{run} {epoch}", 4, scheduler=cycle)
     return rates
 
 
 def main(job, _, control):
-    launch(job, 1, 1)
-    print("with lr=2:", rates := launch(job, 2.0 if control else 2, 2))
+    script(job, 1, 1)
+    if not (control or is_refused(job, "run=", script, 2, 2)):
+        return True
+    print("with lr=2:", rates := script(job, 2, 1, run="second"))
     return max(rates) != 2
 
 
