@@ -22,7 +22,9 @@ import format3  # noqa: E402
 import sequel  # noqa: E402
 import story  # noqa: E402
 
-ARCHIVES = sorted(FORMATS.glob("jobs-*.tar.xz"))
+ARCHIVES = sorted(
+    FORMATS.glob("jobs-*.tar.xz"), key=lambda it: (int(re.split(r"[-.]", it.name)[1]), it.name)
+)
 TRAININGS = {
     "jobs-0.1.0.tar.xz": story,
     "jobs-2.tar.xz": sequel,
