@@ -4,7 +4,7 @@ Promise (cli.md): `lr` changes the rate at a boundary, and `step.lr` is the rate
 Kind: wrong answer. It takes a schedule that an operator's script drives, and a worker far behind
 that does not catch up.
 
-Cause: Ledger::SetRateOf keeps the last kPendingRatesKept entries, and so deletes the one in force.
+The job refuses the changes that it cannot keep, and the rate in force must stay.
 
 --control makes 60 changes in place of 70.
 """
@@ -24,7 +24,10 @@ def main():
         before, boundaries = step.lr("w"), []
         for i in range(60 if CONTROL else 70):
             fast.begin(60).push().wait(60)
-            boundaries.append(paceline.set_lr(2 + i, job)["boundary"])
+            try:
+                boundaries.append(paceline.set_lr(2 + i, job)["boundary"])
+            except paceline.InvalidArgument as error:
+                need(i >= 63 and "'slow'" in str(error), "a refusal names the laggard")
         need(step.clock < boundaries[0], "the laggard is before every boundary")
         step.push({"w": [1]}).wait(60)
         fast.close()
