@@ -64,11 +64,14 @@ def test_batches_weigh_as_their_examples(job, kind):
 
 
 @pytest.mark.parametrize("kind", UNCOUNTED)
-def test_a_batch_with_no_count_is_refused_in_a_declared_fleet(worker, kind):
-    model, optimizer = wrap(worker, rank=0, workers=2)
-    with pytest.raises(paceline.InvalidArgument, match=r"optimizer.backward\(loss, examples\)"):
-        train(model, optimizer, UNCOUNTED[kind](IDS, 5))
-    assert optimizer.ticket is None
+def test_a_batch_with_no_count_is_refused_in_a_declared_fleet(job, kind):
+    def script(worker, rank):
+        model, optimizer = wrap(worker, rank=rank, workers=2)
+        with pytest.raises(paceline.InvalidArgument, match=r"optimizer.backward\(loss, examples"):
+            train(model, optimizer, UNCOUNTED[kind](IDS, 5))
+        return optimizer.ticket
+
+    assert on_ranks(job, script) == [None, None]
 
 
 def test_a_batch_with_no_count_is_refused_once_another_worker_has_come(job, worker):
