@@ -8,10 +8,12 @@ from typing import NamedTuple
 import torch
 from torch import nn
 from torch.optim import lr_scheduler as rates
+from torch.utils.data import DataLoader, IterableDataset, RandomSampler
 
 import paceline
 from programs import model as shared
 from programs.program import draw
+from programs.sources import Stateful
 
 
 class NextBatch(Exception):
@@ -42,6 +44,8 @@ _SHAPES = ("( pass judge )", "( shared judge decay )", "( files judge )", "pass 
 BY_BATCH = {"loop": "plain", "skip": None}
 CONVERTED = {"formula": "adagrad"}
 WHOLE_TABLE = {"formula": "sgd", "table": "embedding"}
+IN_EPOCHS = {"shape": "( pass judge decay )"}
+OWN = {"shape": "( source judge )", "uneven": False}
 NO_BUFFERS = {"batch_norm": False, "buffers": False}
 
 
@@ -102,6 +106,99 @@ def skips_a_gradient_and_does_not_say_for_whom(script):
 def leaves_a_part_unweighed(script):
     for _ in script.batch:
         _some_loss(script).backward()
+
+
+@breach("batch", r"optimizer\.backward", BY_BATCH, NO_BUFFERS, OWN, workers=2, scaler=False)
+def counts_no_examples(script):
+    _some_loss(script).backward()
+    script.optimizer.step()
+
+
+@breach("batch", "new_examples=", BY_BATCH, NO_BUFFERS, scaler=False)
+def counts_one_batch_twice(script):
+    for _ in range(2):
+        script.optimizer.backward(_some_loss(script), 4)
+
+
+@breach("batch", "loader itself", BY_BATCH, IN_EPOCHS)
+def scores_in_an_epochs_loop(script):
+    shared.validate(script.model)
+    script.optimizer.skip()
+    raise NextBatch
+
+
+@breach("loop", r"steps\(", scaler=False)
+def steps_outside_a_loop(script):
+    script.optimizer.step()
+
+
+@breach("loop", r"paused\(\)")
+def loops_in_a_pause(script):
+    with script.optimizer.paused():
+        next(iter(script.optimizer.steps(paceline.Pass("in a pause", 6, 6))))
+
+
+# A loop says how it resumes.
+
+
+class Unrestorable(IterableDataset):
+    def __iter__(self):
+        return iter(range(6))
+
+
+def _begin(script, batches, **options):
+    next(iter(script.optimizer.steps(batches, **options)))
+
+
+@breach("loop", "Subset", IN_EPOCHS)
+def shares_a_loader_that_draws_with_replacement(script):
+    sampler = RandomSampler(range(12), replacement=True)
+    _begin(script, DataLoader(range(12), 6, sampler=sampler), shared=True)
+
+
+@breach("loop", r"state_dict\(\)")
+def names_a_source_with_no_state(script):
+    _begin(script, [torch.arange(6)], name="a list")
+
+
+@breach("loop", "IterableDataset", IN_EPOCHS)
+def trusts_a_loader_over_a_stream_with_no_state(script):
+    source = Stateful([torch.arange(6)])
+    source.dataset = Unrestorable()
+    _begin(script, source)
+
+
+@breach("loop", r"connect\(name=", IN_EPOCHS, anonymous=True)
+def resumes_a_source_on_a_worker_with_no_name(script):
+    _begin(script, Stateful([torch.arange(6)]))
+
+
+@breach("loop", "Pass")
+def limits_its_own_batches(script):
+    _begin(script, [torch.arange(6)], limit=1)
+
+
+# An epoch is its loops and then its verdict.
+
+
+@breach("batch", "buffers=", IN_EPOCHS, can_go_on=False)
+def sums_in_the_state_within_a_loop(script):
+    script.state["count"] += 1
+
+
+@breach("loop", "nested", IN_EPOCHS)
+def nests_epochs(script):
+    next(script.optimizer.epochs("inner", 1))
+
+
+@breach("loop", r"above epochs\(\)", IN_EPOCHS, schedule=None)
+def makes_a_scheduler_in_an_epoch(script):
+    script.scheduler_of_epoch = rates.StepLR(script.optimizer, 1)
+
+
+@breach("loop", r"above epochs\(\)", IN_EPOCHS, schedule=None)
+def adds_a_group_in_an_epoch(script):
+    script.optimizer.add_param_group({"params": [script.model.edits]})
 
 
 # Gradients are read-only.

@@ -113,7 +113,9 @@ class Fleet:
     def _start(self, rank, is_victim=False):
         options = is_victim, self._takes_over, self._misuse
         launch = Launch(self._job, self._folder, self._run, rank, next(self._seeds), *options)
-        process = FORK.Process(target=work, args=(self._program, launch))
+        process = FORK.Process(
+            target=work, args=(self._program.as_relaunched(self._misuse), launch)
+        )
         process.start()
         self._running[rank] = process, launch
         self._launches.append(rank)

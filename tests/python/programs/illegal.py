@@ -20,6 +20,8 @@ CHANGES = {
     "period": {"schedule": "warm_cosine"},
     "clip_norm": {"clip": "norm"},
     "data": {},
+    "limit": {},
+    "accumulate": {"loop": "accumulate", "schedule": "cycle"},
 }
 # With "one_name", all epochs() and all edits have the same name. With "old_run", the first run is
 # launched again after the second. "no_run" and "no_takeover" leave out run= and takes_over=.
@@ -60,6 +62,9 @@ def _shape_for(misuse, shape):
     """Nothing is promised of a source that resumes itself, and few loops have fingerprints."""
     if misuse == "old_run":
         return shape if "/" in shape else f"{shape} / pass"
-    if misuse == "data":
-        return shape.partition("/")[0] if shape.startswith("(") else f"pass {shape.split('/')[0]}"
-    return shape.replace("itself", "named") if misuse in CHANGES else shape
+    if misuse not in CHANGES:
+        return shape
+    shape = shape.replace("itself", "named").partition(" / ")[0]
+    if misuse == "limit":
+        return shape if "limited" in shape else f"limited {shape}"
+    return f"pass {shape}" if misuse == "data" and not shape.startswith("(") else shape

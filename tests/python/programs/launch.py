@@ -58,5 +58,6 @@ def work(program, launch):
             os._exit(START_AGAIN)
         print(f"rank {launch.rank}:", traceback.format_exc(), file=sys.stderr, flush=True)
         torch.save(describe(error), launch.outcome)
-        os._exit(REFUSED if isinstance(error, paceline.InvalidArgument) else 1)
+        is_refusal = isinstance(error, paceline.InvalidArgument | paceline.StepDropped)
+        os._exit(REFUSED if is_refusal else 1)
     os._exit(0)

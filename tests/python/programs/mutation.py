@@ -4,10 +4,11 @@ mutants.toml lists them. A `refusal` is given by a program that meets it, so it 
 the source: the `raise` that ends the program is removed, and so is any that stands behind it, until
 the program fails. A `mechanism` is an edit, whose `old` must match its file under python/paceline
 exactly once; spacing does not count. `program` is a command line of the generators, and `test` one
-of pytest. The checkout is never changed.
+of pytest. Every breach of breaches.py is a `refusal` too. The checkout is never changed.
 """
 
 import argparse
+import importlib
 import os
 import runpy
 import shlex
@@ -109,6 +110,18 @@ def judge(entry, is_verbose):
     return removed
 
 
+def _breaches():
+    """Each is the program of a refusal. Only a child may import them, with the adapter."""
+
+    def names(module):
+        return sorted(importlib.import_module(module).BREACHES)
+
+    ((_, found),) = outcomes(names, ["programs.breaches"], 1)
+    return [
+        {"name": f"a script that {it.replace('_', ' ')}", "program": f"breach={it}"} for it in found
+    ]
+
+
 def main(words):
     parser = argparse.ArgumentParser("python tests/python/programs mutants", description=__doc__)
     parser.add_argument("-j", "--jobs", type=int, default=1, help="mutants that run at once")
@@ -117,7 +130,8 @@ def main(words):
     parser.add_argument("--untried", action="store_true", help="list the refusals of no mutant")
     options = parser.parse_args(words)
     listed = tomllib.loads((HERE / "mutants.toml").read_text())
-    entries = [it for it in listed["refusal"] + listed["mechanism"] if options.only in it["name"]]
+    entries = [*listed["refusal"], *_breaches(), *listed["mechanism"]]
+    entries = [it for it in entries if options.only in it["name"]]
     if not entries:
         sys.exit(f"no mutant's name holds '{options.only}'")
     results = list(outcomes(partial(judge, is_verbose=options.verbose), entries, options.jobs))
