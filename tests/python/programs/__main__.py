@@ -1,5 +1,6 @@
 """python tests/python/programs --help, or python tests/python/programs mutants --help"""
 
+import atexit
 import gc
 import os
 import sys
@@ -11,6 +12,7 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 import torch._dynamo  # noqa: F401  Making an optimizer imports it, which takes each worker a second.
 
 gc.freeze()  # Or each forked process would copy PyTorch's objects, by collecting among them.
+atexit.register(gc.unfreeze)  # Some extensions complain of what is never freed.
 
 if sys.argv[1:2] == ["mutants"]:
     from programs import mutation

@@ -27,6 +27,7 @@ def check(program, etcd, evidence):
             endings = fleet.run()
         except Refused as refusal:
             return str(refusal)
+        assert not program.must_be_refused, "it was not refused"
         program = program.as_relaunched(endings[-1].misuse)
         assert fleet.has_struck or not program.breach, "the script never came to its breach"
         with paceline.observe(job) as observer, observer.snapshot() as snapshot:

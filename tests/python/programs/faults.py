@@ -98,18 +98,18 @@ class Fault(Points):
                 self.note_strike()
                 time.sleep(_SLOW_SECONDS)
         elif self._is_due and launch.is_victim:
-            self._approach(is_last_chance=place == "end")
+            self._approach(place)
         elif self._is_due and program.fault == "rollback" and place == "end":
             _await(launch.folder / "rolled back")  # Nobody would start an ended rank again.
 
-    def _approach(self, is_last_chance):
+    def _approach(self, place):
         program, launch = self.program, self.launch
         is_near = self.statement >= program.struck_statement - program.percent % 3
         if program.fault == "rollback" and is_near and not self._has_checkpoint:
             self._has_checkpoint = True
             cluster.command(launch.job, "checkpoint", launch.folder / "checkpoint")
-        self._left -= self.statement >= program.struck_statement
-        if self._left < 0 or is_last_chance:
+        self._left -= self.statement >= program.struck_statement and program.place in (None, place)
+        if self._left < 0 or place == "end":
             self._is_due = False
             self.note_strike()
             self._strike()
