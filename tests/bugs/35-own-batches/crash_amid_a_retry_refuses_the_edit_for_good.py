@@ -1,19 +1,13 @@
 """An epoch retries its loop after a caught error, and crashes in the retry, before its named edit.
-Each restart trains the loop once more, and is then refused at the edit, since "other workers have
-begun the next loop". There is no other worker.
+The restart must go on in that loop, and then make the edit.
 
 The control has no caught error.
-Kind: needless error, for good
-Needs: an ordinary fault
-Promise: CHANGELOG.md: "A restart need not repeat a retried loop to pass its edit."
-Cause: the retry counts as a second loop, and so has closed the gap after the first to edits.
-  skip_retries helps only if the job has the edit already.
 """
-# Open: a retry counts as the next loop
 
 import contextlib
 
 import torch
+from own_rows import Rows
 
 import paceline
 import paceline.torch as pt
@@ -26,9 +20,10 @@ def launch(job, errors):
         model = torch.nn.ParameterList([torch.zeros(4)])
         optimizer = pt.Optimizer(torch.optim.SGD(model, lr=1), model, worker)
         for epoch in optimizer.epochs("run", 2):
+            rows = Rows(range(4))
             while True:
                 try:
-                    for row in optimizer.steps([0, 1, 2, 3]):
+                    for row in optimizer.steps(rows):
                         if errors and row == 2:
                             raise errors.pop(0)
                         (-model[0][row]).backward()
@@ -43,13 +38,10 @@ def launch(job, errors):
 def main(job, scratch, control):
     with contextlib.suppress(KeyboardInterrupt):
         launch(job, [KeyboardInterrupt] if control else [MemoryError, KeyboardInterrupt])
-    for _ in range(3):
-        try:
-            launch(job, [])
-            return False
-        except paceline.InvalidArgument as error:
-            print("refused:", error)
-    return True
+    launch(job, [])
+    weights = paceline.observe(job).read({"0": None})["0"].tolist()
+    print("PyTorch has 0.75 for each row, and the job", weights)
+    return weights != [0.75] * 4
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

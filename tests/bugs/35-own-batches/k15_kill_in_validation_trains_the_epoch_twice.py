@@ -1,13 +1,7 @@
-"""A rank with batches of its own that is killed in an epoch's validation trains the whole epoch
-again, on top of the epoch's edit.
+"""A rank that is killed in an epoch's validation must not train the epoch again, on top of its
+edit.
 
-The script keeps all six rules, in lockstep. With --control it is not killed.
-Kind: wrong answer
-Needs: ordinary fault
-Promise: A1 (docs/pytorch.md, first lines): one process's result "through kills". "Porting a script"
-  states that own batches begin again, but a cursor is none of the six rules.
-Cause: python/paceline/torch/state/progress.py:Progress.end_loop records no end of a loop over own
-  batches that a restart would pass over, while editor.py:Editor.named discards the edit as made.
+With --control it is not killed.
 """
 
 import os
@@ -29,7 +23,7 @@ def launch(job, dies, refused):
         with paceline.connect(job, "trainer") as worker:
             optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
             for epoch in optimizer.epochs("run", 2):
-                for _ in optimizer.steps(torch.utils.data.DataLoader(range(8))):
+                for _ in optimizer.steps(torch.utils.data.DataLoader(range(8)), shared=True):
                     (-model.weight.sum()).backward()
                     optimizer.step()
                 with optimizer.editing(f"decay {epoch}"):

@@ -1,15 +1,7 @@
-"""A rollback undoes the batches of a rank that has ended. The other rank goes back and finishes,
-and nothing names the missing one.
+"""A rollback would undo the batches of a worker that has ended, so it must be refused and name it.
 
-Two ranks in lockstep have 6 and 10 batches of their own. With --control the rollback comes while
-both still run.
-Kind: lost data (both ranks and `restore` end well, and batches are untrained)
-Needs: ordinary fault (a rollback)
-Promise: A1 (docs/pytorch.md, first lines): one process's result "through kills, late workers and
-  rollbacks". docs/checkpoints.md states the limit ("Start any worker that had already ended
-  again"), but the operator is not told that there is one.
-Cause: the rollback awaits only workers that were live (src/core/protocol/ledger/awaited.cc), and
-  `restore` lists only open passes and files.
+Two workers in lockstep have 6 and 10 batches of their own, and no ranks, so one ends first. With
+--control the rollback comes while both still run.
 """
 
 import tempfile
@@ -27,11 +19,9 @@ def train(job, rank, stops, reached, go):
     model = torch.nn.Linear(16, 1, bias=False)
     torch.nn.init.zeros_(model.weight)
     with paceline.connect(job, f"trainer-{rank}") as worker:
-        optimizer = pt.Optimizer(
-            torch.optim.SGD(model.parameters(), lr=1), model, worker, rank=rank
-        )
+        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
         for item in optimizer.steps(range(10, 16) if rank else range(10)):
-            (-model.weight[0, item]).backward()
+            optimizer.backward(-model.weight[0, item], 1)
             optimizer.step()
             if item % 10 in stops:
                 stops.remove(item % 10)

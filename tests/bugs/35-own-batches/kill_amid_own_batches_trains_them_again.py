@@ -1,13 +1,14 @@
-"""A worker that is killed amid its own batches, and saves no cursor, trains the first ones again.
+"""A worker that is killed amid an epoch's own batches must not train the first ones again.
 
-With --control it is not killed.
+The batches are a stateful source, since epochs() refuses any other. With --control it is not
+killed.
 """
 
-# Open: wrong answer.
 import os
 import signal
 
 import torch
+from own_rows import Rows
 
 import paceline
 import paceline.torch as pt
@@ -21,7 +22,7 @@ def launch(job, dies):
     with paceline.connect(job, "trainer") as worker:
         optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
         for _ in optimizer.epochs("run", 1):
-            for item in optimizer.steps(range(8)):
+            for item in optimizer.steps(Rows(range(8))):
                 if dies and item == 4:
                     os.kill(os.getpid(), signal.SIGKILL)
                 (-model[0][item]).backward()

@@ -1,16 +1,7 @@
-"""A worker with its own batches that comes late to epochs() finds them finished, and ends well with
-none of its data trained.
+"""A worker with its own batches that comes late to epochs() must not find them finished.
 
 Both workers have rank= and workers=2, on a job with default settings. Rank 1 starts three seconds
-late. With --no-rank the workers have no ranks, the job has min_workers=2, and both connect at once,
-but one loads its data for three seconds.
-Kind: lost data
-Needs: plain use
-Promise: A1 ("through kills, late workers") and A8 (docs/pytorch.md, Porting a script: the first
-  loop over own batches waits for the ranks)
-Cause: python/paceline/torch/state/epochs.py:Epochs.await_ranks waits for min(workers, $WORLD_SIZE
-  or min_workers), so workers= can only lower the number, and it waits for nobody if the rank is
-  None. Attendance.missing ignores a rank that has never entered.
+late. With --no-rank they have no ranks, which is refused.
 """
 # Variants: --no-rank
 
@@ -18,6 +9,7 @@ import sys
 import time
 
 import torch
+from own_rows import Rows
 from torch import nn
 
 import paceline
@@ -47,15 +39,15 @@ def work(job, me, first_is_done, refused):
         "age_aware": False,
     }
     try:
-        with paceline.connect(job) as worker:
+        with paceline.connect(job, f"w{me}") as worker:
             optimizer = pt.Optimizer(sgd, model, worker, **options)
             if NO_RANK:
                 be_late()
             for epoch in optimizer.epochs("run", 3):
                 if verdict.CONTROL and not epoch:
                     time.sleep(2)  # So that neither is late.
-                for ids in optimizer.steps([torch.tensor([me])] * 10):
-                    (-model(ids).sum()).backward()  # A row counts its worker's batches.
+                for ids in optimizer.steps(Rows([torch.tensor([me])] * 10)):
+                    optimizer.backward(-model(ids).sum(), 1)  # A row counts its batches.
                     optimizer.step()
     except (ValueError, paceline.Unavailable) as error:
         print("refused:", error)
@@ -68,7 +60,7 @@ def main():
     with paceline.local_cluster(1, replicas=1, min_workers=2 if NO_RANK else 1) as job:
         forks.finish(*[forks.start(work, job, me, first_is_done, refused) for me in (0, 1)])
         if refused.is_set():
-            return False
+            return not NO_RANK
         with paceline.observe(job) as observer:
             trained = observer.read({"weight": [0, 1]})["weight"].flatten().round().tolist()
     print("batches trained, of 30 for each worker:", trained)

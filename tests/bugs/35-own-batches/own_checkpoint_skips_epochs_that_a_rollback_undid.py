@@ -1,14 +1,9 @@
 """A script over its own batches resumes at the epoch that its own checkpoint names. The job has
-been rolled back to before that. The undone epochs are never trained again, and nothing says so.
+been rolled back to before that, so the checkpoint must be refused, or the undone epochs trained.
 
-A refusal would do too. With --control there is no rollback.
-Kind: lost data
-Needs: an ordinary fault
-Promise: docs/pytorch.md: "Start the script again, and it goes on at the checkpoint"
-Cause: an optimizer's state_dict() names only finished passes, and these batches are in none.
+With --control there is no rollback.
 """
 
-# Open: lost data.
 import torch
 
 import paceline
@@ -27,7 +22,7 @@ def launch(job, file, epochs):
             first, state = torch.load(file)
             optimizer.load_state_dict(state)
         for epoch in range(first, epochs):
-            for item in optimizer.steps([epoch]):
+            for item in optimizer.steps([epoch], resumes_itself=True):
                 (-model[0][item]).backward()
                 optimizer.step()
             torch.save((epoch + 1, optimizer.state_dict()), file)
@@ -41,7 +36,7 @@ def main(job, scratch, control):
         paceline.restore(scratch / "saved", job, replace=True)
     try:
         launch(job, scratch / "own.pt", EPOCHS)
-    except paceline.RolledBack as error:
+    except (paceline.RolledBack, paceline.InvalidArgument) as error:
         print("refused:", error)
         return control
     counts = paceline.observe(job).read({"0": None})["0"].tolist()

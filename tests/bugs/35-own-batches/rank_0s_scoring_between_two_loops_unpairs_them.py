@@ -1,16 +1,11 @@
-"""If rank 0 scores between two loops of an epoch, the others train the second one without it.
+"""Rank 0 begins a loop that only scores between two loops of an epoch. It must be refused before
+the other rank has trained the second one without it.
 
-In lockstep, 6 updates of two batches are due. Rank 0 is refused, but only after rank 1 has trained.
-Kind: wrong answer
-Needs: plain use
-Promise: A1, and docs/pytorch.md, rule 6: "any rank may score in one of its own".
-Cause: python/paceline/torch/state/progress.py:Progress.note_gradient counts the earlier loops that
-  only scored too, so the ranks give one loop two places. Nobody waits for a rank that scores.
+In lockstep, 9 updates of two batches are due. The control has no such loop.
 """
 
-# Open: wrong answer.
-
 import torch
+from own_rows import Rows
 
 import paceline
 import paceline.torch as pt
@@ -35,21 +30,21 @@ def launch(job, rank, seen):
     model, worker, optimizer = connect(job, rank, 2)
 
     def train(batches):
-        for _ in optimizer.steps(range(batches)):
-            (-model.weight.sum()).backward()
+        for _ in optimizer.steps(Rows(range(batches))):
+            optimizer.backward(-model.weight.sum(), 1)
             optimizer.step()
 
     for _ in optimizer.epochs("run", 1):
         train(3)
         if rank == 0 and not verdict.CONTROL:
-            for _ in optimizer.steps(range(2)):
-                optimizer.skip()
-        try:
-            train(6)
-        except paceline.InvalidArgument as error:
-            print("refused:", error)
-        else:
-            seen[rank] = model.weight.item()
+            try:
+                for _ in optimizer.steps(range(2)):
+                    optimizer.skip()
+                return
+            except paceline.InvalidArgument as error:
+                print("refused:", error)
+        train(6)
+        seen[rank] = model.weight.item()
     worker.close()
 
 

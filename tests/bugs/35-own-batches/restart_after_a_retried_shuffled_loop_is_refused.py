@@ -1,13 +1,10 @@
 """An epoch retries its loop over a shuffled DataLoader after an error, makes a named edit, and
-crashes. Each restart trains the loader again on top of the edit, and is then refused at the edit.
+crashes. The restart must neither train that loader again nor be refused.
 
 With --control the loader does not shuffle.
-Kind: wrong answer, and a needless error for good
-Needs: an ordinary fault
-Promise: CHANGELOG.md: "A restart need not repeat a retried loop to pass its edit."
-Cause: The try that was left had no digest, and the restart compares its only loop with that, not
-  with the whole retry. So it trained, and Progress.skip_retries gave up once it had.
 """
+
+import contextlib
 
 import torch
 from torch.utils.data import DataLoader, TensorDataset
@@ -26,7 +23,7 @@ def launch(job, shuffle, is_first):
         for epoch in optimizer.epochs("run", 2):
             while True:
                 try:
-                    for at, (batch,) in enumerate(optimizer.steps(loader)):
+                    for at, (batch,) in enumerate(optimizer.steps(loader, shared=True)):
                         if fails and at == 2:
                             fails = False
                             raise MemoryError
@@ -42,21 +39,12 @@ def launch(job, shuffle, is_first):
 
 
 def main(job, scratch, control):
-    def total():
-        return paceline.observe(job).read({"0": None})["0"].sum()
-
-    try:
+    with contextlib.suppress(KeyboardInterrupt):
         launch(job, not control, is_first=True)
-    except KeyboardInterrupt:
-        wanted = (total() + 8) / 2
-    for _ in range(3):
-        try:
-            launch(job, not control, is_first=False)
-            break
-        except paceline.InvalidArgument as error:
-            print(f"refused, with a sum of {total()}:", error)
-    print("PyTorch:", wanted, "the job:", total())
-    return total() != wanted
+    launch(job, not control, is_first=False)
+    weights = paceline.observe(job).read({"0": None})["0"].tolist()
+    print("PyTorch has 0.75 for each row, and the job", weights)
+    return weights != [0.75] * 8
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

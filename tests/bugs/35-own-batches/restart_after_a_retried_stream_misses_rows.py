@@ -1,20 +1,13 @@
-"""An epoch takes its stream in two parts, with a named edit between them. The loop over the first
-part is entered again after a caught error, and goes on in that part. After a crash, the restart
-trains the first part's rest again, and never trains the stream's last rows. No error.
+"""A stream is taken in two epochs, each with a named edit. The loop over the first part is entered
+again after a caught error. After a crash, the restart must train each of the other rows once.
 
 The control has no caught error.
-Kind: lost data (rows that are never trained), in silence
-Needs: an ordinary fault
-Promise: CHANGELOG.md: "A restart need not repeat a retried loop to pass its edit"; docs/pytorch.md:
-  a restart "draws a stream's batches, and passes over them while they match"
-Cause: the restart's only loop has the record of the try that was left, so it ends where that did.
-  Progress.skip_retries then skips the retry, whose batches nobody draws from the stream.
 """
 
 import contextlib
-from itertools import islice
 
 import torch
+from own_rows import Rows
 
 import paceline
 import paceline.torch as pt
@@ -26,25 +19,23 @@ def launch(job, fails, crashes):
     with paceline.connect(job, "trainer") as worker:
         model = torch.nn.ParameterList([torch.zeros(12), torch.zeros(1)])
         optimizer = pt.Optimizer(torch.optim.SGD(model, lr=1), model, worker)
-        for epoch in optimizer.epochs("run", 1):
-            stream = iter(range(12))
-            for half in range(2):
-                part = islice(stream, 6)
-                while True:
-                    try:
-                        for row in optimizer.steps(part):
-                            (-model[0][row]).backward()
-                            optimizer.step()
-                            if fails and row == 1:
-                                fails = False
-                                raise OSError("as from a logger")
-                        break
-                    except OSError:
-                        pass
-                with optimizer.editing(f"edit {epoch} {half}"):
-                    model[1].data.add_(1)
-                if crashes:
-                    raise KeyboardInterrupt
+        for epoch in optimizer.epochs("run", 2):
+            stream = Rows(range(6 * (epoch + 1)))  # As far as this epoch is to take it.
+            while True:
+                try:
+                    for row in optimizer.steps(stream, name="rows"):
+                        (-model[0][row]).backward()
+                        optimizer.step()
+                        if fails and row == 1:
+                            fails = False
+                            raise OSError("as from a logger")
+                    break
+                except OSError:
+                    pass
+            with optimizer.editing("edit"):
+                model[1].data.add_(1)
+            if crashes:
+                raise KeyboardInterrupt
 
 
 def main(job, scratch, control):
@@ -53,7 +44,7 @@ def main(job, scratch, control):
     launch(job, fails=False, crashes=False)
     counts = paceline.observe(job).read({"0": None})["0"].tolist()
     print("times that each row was trained:", counts)
-    return 0 in counts
+    return counts != [1] * 12
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

@@ -1,21 +1,16 @@
-"""An epoch retries its loop over a list after an error in its first batch, makes a named edit,
-and crashes. The restart trains the list again on top of the edit, and is then refused.
+"""An epoch retries its loop after an error in its first batch, makes a named edit, and crashes. The
+restart must not train the loop again on top of the edit.
 
-With --second the error comes in the third batch, and a second list is trained before the edit. The
-restart trains that one again. The control has no caught error.
-Kind: wrong answer
-Needs: an ordinary fault
-Promise: docs/pytorch.md: "in `epochs()`, a loop that has trained yields nothing again once the job
-  has made a named edit after it ... A restart knows the batches of a list"
-Cause: a try with no gradient is not in OwnLoops._trained, so the whole retry does not stand for it.
-  With --second, the restart's second loop is compared with the first one's retry.
+With --second the error comes in the third batch, and a second source is trained before the edit.
+The control has no caught error.
 """
-# Open: a retry takes a loop's number, and a restart's loops are compared by number
 # Variants: --second
 
+import contextlib
 import sys
 
 import torch
+from own_rows import Rows
 
 import paceline
 import paceline.torch as pt
@@ -30,7 +25,7 @@ def launch(job, fails, crashes):
         model = torch.nn.ParameterList([torch.zeros(8)])
         optimizer = pt.Optimizer(torch.optim.SGD(model, lr=1), model, worker)
         for epoch in optimizer.epochs("run", 1):
-            for rows in [[0, 1, 2, 3], [4, 5, 6, 7]][: 1 + SECOND]:
+            for rows in [Rows(range(4)), Rows(range(4, 8))][: 1 + SECOND]:
                 while True:
                     try:
                         for row in optimizer.steps(rows):
@@ -49,19 +44,12 @@ def launch(job, fails, crashes):
 
 
 def main(job, scratch, control):
-    def weights():
-        return paceline.observe(job).read({"0": None})["0"].tolist()
-
-    try:
+    with contextlib.suppress(KeyboardInterrupt):
         launch(job, fails=not control, crashes=True)
-    except KeyboardInterrupt:
-        wanted = weights()
-    try:
-        launch(job, fails=False, crashes=False)
-    except paceline.InvalidArgument as error:
-        print("refused:", error)
-    print("after the edit:", wanted, "after the restart:", weights())
-    return weights() != wanted
+    launch(job, fails=False, crashes=False)
+    weights = paceline.observe(job).read({"0": None})["0"].tolist()
+    print("after the restart:", weights)
+    return weights != [0.5] * 4 + [0.5 * SECOND] * 4
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

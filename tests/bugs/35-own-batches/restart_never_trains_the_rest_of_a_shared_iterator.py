@@ -1,18 +1,13 @@
-"""An epoch takes its loader in slices, with a named edit after each. After a restart, the last
-slices are never trained and the first is trained twice, with no error.
+"""One stream is taken in three slices, with a named edit after each. After a crash in the second
+edit's epoch, the restart must train the last slice, and none twice.
 
-The control has no crash. In older versions every batch is trained at least once.
-Kind: lost data
-Needs: an ordinary fault
-Promise: A1 and A7 (docs/pytorch.md, first lines)
-Cause: python/paceline/torch/loop/loop.py ends a loop for which Course.is_loop_done holds without
-  drawing its batches, so the next loop over the same iterator gets them.
+The control has no crash.
 """
 
 import contextlib
-from itertools import islice
 
 import torch
+from own_rows import Rows
 
 import paceline
 import paceline.torch as pt
@@ -24,16 +19,15 @@ def launch(job, crashes):
     with contextlib.suppress(KeyboardInterrupt), paceline.connect(job, "trainer") as worker:
         model = torch.nn.ParameterList([torch.zeros(6)])
         optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
-        for epoch in optimizer.epochs("run", 1):
-            batches = iter(torch.utils.data.DataLoader(range(6)))
-            for part in range(3):
-                for item in optimizer.steps(islice(batches, 2)):
-                    (-model[0][item]).backward()
-                    optimizer.step()
-                with optimizer.editing(f"clamp {epoch} {part}"):
-                    model[0].data.clamp_(max=9)
-                if crashes and part == 1:
-                    raise KeyboardInterrupt
+        for epoch in optimizer.epochs("run", 3):
+            stream = Rows(range(2 * (epoch + 1)))  # As far as this epoch is to take it.
+            for item in optimizer.steps(stream, name="items"):
+                (-model[0][item]).backward()
+                optimizer.step()
+            with optimizer.editing("clamp"):
+                model[0].data.clamp_(max=9)
+            if crashes and epoch == 1:
+                raise KeyboardInterrupt
 
 
 def main(job, scratch, control):
@@ -41,7 +35,7 @@ def main(job, scratch, control):
     launch(job, crashes=False)
     counts = paceline.observe(job).read({"0": None})["0"].tolist()
     print("times that each item was trained:", counts)
-    return 0 in counts
+    return counts != [1] * 6
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

@@ -1,19 +1,11 @@
-"""An epoch has three loops over range(2), with an edit after each. Their bodies draw from one
-iterator. A restart after the second edit trains the first two items again, and never the last two.
+"""An epoch's loop is over range(2), and its body draws from an iterator. A restart could not know
+where that stands, so the first launch must be refused before it trains.
 
-With --control steps() is given the batches.
-Kind: lost data
-Needs: an ordinary fault
-Promise: docs/pytorch.md: one process's result, through kills
-Cause: a range is the same in each launch, so a restart passes over its loop without running the
-  body, and the iterator stays where it was.
+With --control steps() is given the items as a stateful source, and trains them.
 """
 
-# Open: lost data.
-import contextlib
-from itertools import islice
-
 import torch
+from own_rows import Rows
 
 import paceline
 import paceline.torch as pt
@@ -21,28 +13,20 @@ import paceline.torch as pt
 import verdict
 
 
-def launch(job, control, crashes):
-    with contextlib.suppress(KeyboardInterrupt), paceline.connect(job, "trainer") as worker:
-        model = torch.nn.ParameterList([torch.zeros(6)])
+def main(job, scratch, control):
+    with paceline.connect(job, "trainer") as worker:
+        model, items = torch.nn.ParameterList([torch.zeros(2)]), iter(range(2))
         optimizer = pt.Optimizer(torch.optim.SGD(model, lr=1), model, worker)
-        for epoch in optimizer.epochs("run", 1):
-            items = iter(range(6))
-            for part in range(3):
-                for given in optimizer.steps(islice(items, 2) if control else range(2)):
+        try:
+            for _ in optimizer.epochs("run", 1):
+                for given in optimizer.steps(Rows(items) if control else range(2)):
                     (-model[0][given if control else next(items)]).backward()
                     optimizer.step()
-                with optimizer.editing(f"clamp {epoch} {part}"):
-                    model[0].data.clamp_(max=9)
-                if crashes and part == 1:
-                    raise KeyboardInterrupt
-
-
-def main(job, scratch, control):
-    launch(job, control, crashes=True)
-    launch(job, control, crashes=False)
+        except paceline.InvalidArgument as error:
+            print("refused:", error)
     counts = paceline.observe(job).read({"0": None})["0"].tolist()
     print("times that each item was trained:", counts)
-    return 0 in counts
+    return counts != [control] * 2
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

@@ -1,13 +1,8 @@
-"""A script reads worker.cursor at its top, for a later loop. It trains passes, scores in steps()
-after each, and stops once the score is good. A restart sees later weights after the pass that it
-skips, stops, and ends well, with the second pass half trained.
+"""A script reads worker.cursor at its top. It trains passes, scores in steps() after each, and
+stops once the score is good. A restart would see later weights, and stop with the second pass half
+trained, so it must be refused.
 
-With --control the script does not read the cursor, and the restart is refused.
-Kind: lost data, in silence
-Promise: CHANGELOG.md: "A script is refused if it ends after a skipped pass that an unfinished run
-  has trained on from".
-Cause: d8eea5bd reopens it. SkippedPasses.close_loop takes the refusal back after any loop over own
-  batches if _bookmark.is_used, also one that had batches and only scored them.
+With --control the script does not read the cursor.
 """
 
 import os

@@ -1,14 +1,13 @@
-"""A script leaves its loop when its time is up, scores, and ends. The restart trains nothing more.
+"""A script leaves its loop when its time is up, tries a loop that scores, and ends. That loop is
+refused, and the restart must train the rest of the first.
 
-It saves a cursor, and the epoch is left by break, so it is not counted. There is no error.
-Kind: lost data
-Needs: plain use
-Promise: A1 and A7 (docs/pytorch.md): only "a loop that a worker has finished yields nothing".
-Cause: python/paceline/torch/state/own_loops.py:OwnLoops.write, at the end of the loop that only
-  scores, records the left loop as ended.
+The control has no such loop.
 """
 
+import contextlib
+
 import torch
+from own_rows import Rows
 
 import paceline
 import paceline.torch as pt
@@ -32,14 +31,15 @@ def weight(job):
 def launch(job, is_preempted):
     model, worker, optimizer = connect(job)
     for _ in optimizer.epochs("run", 1):
-        for batch in optimizer.steps(range(int(worker.cursor or 0), 20)):
+        for batch in optimizer.steps(Rows(range(20))):
             (-model.weight.sum()).backward()
-            optimizer.step(cursor=b"%d" % (batch + 1))
+            optimizer.step()
             if is_preempted and batch == 4:
                 break
         if not verdict.CONTROL:
-            for _ in optimizer.steps(range(2)):
-                optimizer.skip()
+            with contextlib.suppress(paceline.InvalidArgument):
+                for _ in optimizer.steps(range(2)):
+                    optimizer.skip()
         if is_preempted:
             break
     worker.close()

@@ -1,12 +1,7 @@
-"""A seeded script shuffles a list of 300 examples at each epoch's top, and gives it to a
-DataLoader. After a kill in validation, the restart trains the same rows again, on top of the
-epoch's edit.
+"""A seeded script shuffles a list of 300 examples at each epoch's top, and shares a DataLoader over
+it. After a kill in validation, the restart must not train them again, on top of the epoch's edit.
 
 With --control the list has 200 examples.
-Kind: wrong answer
-Promise: docs/pytorch.md: a restart knows a list or a DataLoader "by a digest of its rows".
-Cause: beyond digests._MOST_EXAMPLES = 256 the digest samples by position (57dea00a). The same
-  goes for x[randperm(n)] beyond 2**22 elements, and for padded batches of any number.
 """
 
 import os
@@ -31,7 +26,8 @@ def launch(job, dies):
         optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
         for epoch in optimizer.epochs("run", 2):
             random.shuffle(data)
-            for _ in optimizer.steps(torch.utils.data.DataLoader(data, len(data) // 4)):
+            loader = torch.utils.data.DataLoader(data, len(data) // 4)
+            for _ in optimizer.steps(loader, shared=True):
                 (-model.weight.sum()).backward()
                 optimizer.step()
             with optimizer.editing(f"decay {epoch}"):

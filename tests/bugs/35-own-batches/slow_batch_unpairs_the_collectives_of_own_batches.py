@@ -41,7 +41,7 @@ def script(job, folder, rank, results):
     try:
         for i, ids in enumerate(optimizer.steps([torch.arange(10)] * 50)):
             loss = (model(ids) - 1).square().mean()
-            loss.backward()
+            optimizer.backward(loss, len(ids))
             if (rank, i) == (1, 31) and not verdict.CONTROL:
                 time.sleep(14 if LOCKSTEP else 2)
             optimizer.step()

@@ -1,13 +1,8 @@
-"""Over a shared pass, the others wait for a rank 0 that has gone, though all ranks keep one state.
+"""With decided_by="any", the others must not wait for a rank 0 that has gone.
 
-One entry of that state has yet to change. With --control every entry changes in each epoch.
-Kind: hang
-Needs: ordinary fault (a kill with no restart)
-Cause: python/paceline/torch/state/script_state.py, decides_by_itself. Such an entry looks like one
-  that only rank 0 sets, as in every fifth epoch.
+One entry of the state has yet to change. With --control every entry changes in each epoch.
 """
 
-# Open: the job would have to be told that all ranks validate.
 import torch
 
 import paceline
@@ -22,7 +17,8 @@ def train(job, rank):
     with paceline.connect(job) as worker:
         sgd = torch.optim.SGD(model.parameters(), lr=1)
         optimizer = pt.Optimizer(sgd, model, worker, rank=rank)
-        for epoch in optimizer.epochs("run", 4, state := {"best": 0.0, "bad": 0}):
+        state = {"best": 0.0, "bad": 0}
+        for epoch in optimizer.epochs("run", 4, state, decided_by="any"):
             if (rank, epoch) == (0, 3):
                 return
             for _ in optimizer.steps(paceline.Pass(f"epoch {epoch}", 30, batch=1)):
@@ -35,9 +31,9 @@ def main():
     with paceline.local_cluster(1, replicas=1, min_workers=2) as job:
         ranks = [forks.start(train, job, rank) for rank in range(2)]
         forks.finish(ranks[0])
-        ranks[1].join(15)
+        ranks[1].join(60)
         print("the job waits for:", paceline.status(job)["waiting_for"])
-        waits = ranks[1].is_alive()
+        waits = ranks[1].exitcode != 0
         ranks[1].kill()
     return waits
 

@@ -1,20 +1,15 @@
-"""When all ranks leave epochs() by break, the next named edit does not wait for rank 0, and the job
-takes an older "best" model for good.
+"""When all ranks leave epochs() by break, the next named edit must wait for rank 0.
 
 Each epoch, rank 0 saves best.pt, which takes a second. All ranks stop once the loss meets a target,
-and then load best.pt in an edit. Rank 1 loads the epoch before's file, the job takes that, and rank
-0's result is discarded. The control runs the same epochs with no break.
-Kind: wrong answer
-Needs: plain use
-Promise: A25, A27 and A1 (docs/pytorch.md, Edits: "Every worker with an Optimizer is waited for")
-Cause: python/paceline/torch/state/course.py:Course._leave_epochs moves to the barrier "end of
-  epochs ...", at which a rank that is still in the epoch is not seen (meeting.py:Meeting._barrier).
+and then load best.pt in an edit. Without the wait, rank 1 would load the epoch before's file. The
+control runs the same epochs with no break.
 """
 
 import tempfile
 import time
 
 import torch
+from own_rows import Rows
 
 import paceline
 import paceline.torch as pt
@@ -26,13 +21,18 @@ import verdict
 def work(job, rank, path):
     model = torch.nn.Linear(1, 1, bias=False)
     torch.nn.init.zeros_(model.weight)
-    with paceline.connect(job) as worker:
+    with paceline.connect(job, f"w{rank}") as worker:
         optimizer = pt.Optimizer(
-            torch.optim.SGD(model.parameters(), lr=1), model, worker, rank=rank
+            torch.optim.SGD(model.parameters(), lr=1),
+            model,
+            worker,
+            rank=rank,
+            workers=2,
+            run="day",
         )
         for _ in optimizer.epochs("run", 3 if verdict.CONTROL else 10):
-            for _ in optimizer.steps(range(10)):
-                (-model.weight.sum()).backward()  # The weight counts the steps.
+            for _ in optimizer.steps(Rows(range(10))):
+                optimizer.backward(-model.weight.sum(), 1)  # The weight counts the steps.
                 optimizer.step()
             if rank == 0:
                 time.sleep(1)

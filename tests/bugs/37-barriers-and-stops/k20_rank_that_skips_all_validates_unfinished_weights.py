@@ -1,18 +1,13 @@
-"""In `epochs()`, a rank 0 that skips all of its own batches validates before the other rank has
-trained, and its verdict is the job's.
+"""In epochs(), a rank 0 that skips all of its own batches must not validate before the other rank
+has trained.
 
 With --control rank 0 steps on one of its batches.
-Kind: wrong answer
-Needs: rare
-Promise: A1 (docs/pytorch.md, first lines); A45 (rule 6): "nobody trains while one rank validates".
-  The limit is stated there.
-Cause: python/paceline/torch/state/progress.py:Progress.await_others_batches waits only after a
-  gradient (Course.note_gradient).
 """
 
 import time
 
 import torch
+from own_rows import Rows
 
 import paceline
 import paceline.torch as pt
@@ -24,18 +19,18 @@ import verdict
 def train(job, rank, validated):
     model = torch.nn.Linear(1, 1, bias=False)
     torch.nn.init.zeros_(model.weight)
-    with paceline.connect(job) as worker:
+    with paceline.connect(job, f"w{rank}") as worker:
         optimizer = pt.Optimizer(
-            torch.optim.SGD(model.parameters(), lr=1), model, worker, rank=rank
+            torch.optim.SGD(model.parameters(), lr=1), model, worker, rank=rank, workers=2
         )
         state = {"score": 0.0}
         for _ in optimizer.epochs("run", 1, state):
-            for item in optimizer.steps(range(20 if rank else 2)):
+            for item in optimizer.steps(Rows(range(20 if rank else 2))):
                 if rank == 0 and not (verdict.CONTROL and item == 0):
                     optimizer.skip()  # Say, a batch with no labels.
                     continue
                 time.sleep(0.05)
-                (-model.weight.sum()).backward()
+                optimizer.backward(-model.weight.sum(), 1)
                 optimizer.step()
             if rank == 0:
                 state["score"] = model.weight.item()

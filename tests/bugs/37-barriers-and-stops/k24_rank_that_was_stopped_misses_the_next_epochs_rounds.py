@@ -17,6 +17,7 @@ import signal
 import time
 
 import torch
+from own_rows import Rows
 
 import paceline
 import paceline.torch as pt
@@ -30,12 +31,12 @@ def train(job, rank, stopping):
     torch.nn.init.zeros_(model.weight)
     with paceline.connect(job, f"rank{rank}") as worker:
         optimizer = pt.Optimizer(
-            torch.optim.SGD(model.parameters(), lr=1), model, worker, rank=rank
+            torch.optim.SGD(model.parameters(), lr=1), model, worker, rank=rank, workers=2
         )
         for epoch in optimizer.epochs("run", 2):
             time.sleep(rank)
-            for _ in optimizer.steps(range(10)):
-                (-model.weight[0, rank]).backward()
+            for _ in optimizer.steps(Rows(range(10))):
+                optimizer.backward(-model.weight[0, rank], 1)
                 optimizer.step()
             if (rank, epoch) == (1, 0):
                 stopping.set()

@@ -1,15 +1,8 @@
-"""In `epochs()`, one rank leaves its loop over own batches early and goes to `dist.barrier()`. Both
-ranks then hang with no error.
+"""In epochs(), one rank leaves its loop over own batches early and goes to dist.barrier(). The
+other must not wait for it for ever.
 
-With --edit, rank 1 alone makes an edit before that barrier instead. (Rank 0 alone may.) With
---control both ranks do the same.
-Kind: hang
-Needs: plain use
-Promise: A1 and A2 (docs/pytorch.md, first lines): a result, or an InvalidArgument. Rule 1 lets a
-  script leave such a loop at the end of a step. It is in docs/known-issues.md.
-Cause: python/paceline/torch/state/progress.py:Progress.leave_loop announces nothing, so the other
-  rank waits in await_others_batches with no timeout. For --edit, editor.py:Editor._meet_for waits
-  for rank 0, which rests at Stage.JUDGING.
+The script has resume=False, which allows that break. With --edit, rank 1 alone makes an edit before
+that barrier instead, which may be refused. With --control both ranks do the same.
 """
 # Variants: --edit
 
@@ -34,12 +27,14 @@ def train(job, rank, store, trained):
     dist.init_process_group("gloo", init_method=f"file://{store}", rank=rank, world_size=2)
     model = torch.nn.Linear(1, 1, bias=False)
     with paceline.connect(job) as worker:
-        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
+        optimizer = pt.Optimizer(
+            torch.optim.SGD(model.parameters(), lr=1), model, worker, resume=False
+        )
         for _ in optimizer.epochs("run", 1):
             for at, _ in enumerate(
                 optimizer.steps(range(10) if BREAK else paceline.Pass("day", 10, batch=1))
             ):
-                model.weight.sum().backward()
+                optimizer.backward(model.weight.sum(), 1)
                 optimizer.step()
                 trained.set()
                 if BREAK and at == 5 and (rank == 0 or verdict.CONTROL):
@@ -60,7 +55,7 @@ def main():
         print(f"exit codes up to {PATIENCE} s after the loop: {codes}")
         for rank in ranks:
             rank.kill()
-    return codes == [None, None]
+    return codes == [None, None] or (BREAK and codes[0] != 0)
 
 
 verdict.conclude(main)

@@ -1,14 +1,6 @@
-"""One dead worker stalls the fleet: over a shared pass in `epochs()` with a `state`, the others
-wait 30 minutes for rank 0, and then fail.
+"""With decided_by="any", a dead rank 0 must not stall the fleet in epochs() over a shared pass.
 
-Every rank validates and keeps the same state, as in the manual's listing, so they need nothing of
-rank 0. With --control rank 2 dies instead.
-Kind: hang
-Needs: ordinary fault (a kill with no restart)
-Promise: F1 (the brief): one lost worker must not stall the fleet. docs/pytorch.md (rule 6, A46)
-  states the wait.
-Cause: python/paceline/torch/state/epochs.py:Epochs.meet and attendance.py:Attendance.await_return
-  wait for rank 0 whenever there is a state or a scheduler.
+Every rank validates and keeps the same state. With --control rank 2 dies instead.
 """
 
 import os
@@ -32,7 +24,7 @@ def train(job, rank):
             torch.optim.SGD(model.parameters(), lr=1), model, worker, rank=rank
         )
         state = {"best": float("inf")}
-        for epoch in optimizer.epochs("run", 4, state):
+        for epoch in optimizer.epochs("run", 4, state, decided_by="any"):
             if (rank, epoch) == (VICTIM, 2):
                 os.kill(os.getpid(), signal.SIGKILL)
             for _ in optimizer.steps(paceline.Pass(f"epoch {epoch}", 30, batch=1)):

@@ -1,13 +1,9 @@
-"""A process that has an Optimizer and only scores holds another's named edit until it closes.
+"""A process that has an Optimizer and only scores must not hold another's named edit.
 
-With --barrier it has no Optimizer, and passes a barrier in lockstep outside paused(). It then holds
-the next clock while it scores. With --control it has no Optimizer, or is in paused().
-Kind: hang
-Needs: plain use
-Cause: nothing tells it from a rank that is slow to begin, which the right result needs.
+With --barrier it has no Optimizer, and passes a barrier in lockstep. It scores in paused(), since
+it would hold the next clock otherwise. With --control it has no Optimizer.
 """
 
-# Open: the job would have to be told that the process only scores.
 # Variants: --barrier
 import contextlib
 import sys
@@ -20,10 +16,12 @@ import paceline.torch as pt
 
 from verdict import CONTROL, conclude
 
+ended = threading.Event()
+
 
 def wrap(worker):
     model = torch.nn.Linear(1, 1)
-    return pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
+    return pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker, run="day")
 
 
 def edit(trainer):
@@ -32,6 +30,7 @@ def edit(trainer):
         optimizer.skip()
     with optimizer.editing("decay"):
         pass
+    ended.set()
 
 
 def train(trainer):
@@ -39,6 +38,7 @@ def train(trainer):
         trainer.begin().push().wait()
         if number == 1:
             trainer.barrier("epoch", number)
+    ended.set()
 
 
 def main():
@@ -48,16 +48,16 @@ def main():
         thread = threading.Thread(
             target=train if has_barrier else edit, args=[trainer], daemon=True
         )
-        with scorer.paused() if CONTROL else contextlib.nullcontext():
+        with scorer.paused() if CONTROL or has_barrier else contextlib.nullcontext():
             for worker in trainer, scorer:
                 worker.barrier("epoch", 0)
             _optimizer = None if CONTROL or has_barrier else wrap(scorer)
             thread.start()
             if has_barrier:
                 scorer.barrier("epoch", 1)
-            thread.join(15)
+            thread.join(60)
             print("the job waits for:", paceline.status(job)["waiting_for"])
-            return thread.is_alive()
+            return not ended.is_set()
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
-"""In an epoch, rank 0 alone has a second loop over steps(), to validate, and then edits the weights
-while rank 1 waits for it in dist.barrier(). editing() waits for rank 1 to end a second loop that it
-does not have, so both hang. With --control rank 0 validates over a plain list.
+"""In an epoch, rank 0 alone validates and then edits the weights, while rank 1 waits for it in
+dist.barrier(). editing() must not wait for rank 1.
+
+With --control rank 0 does not validate.
 """
 
 import datetime
@@ -9,6 +10,7 @@ import tempfile
 
 import torch
 import torch.distributed as dist
+from own_rows import Rows
 from torch import nn
 
 import paceline
@@ -24,18 +26,16 @@ def trainer(job, rank, store, hung):
     dist.init_process_group("gloo", f"file://{store}", patience, world_size=2, rank=rank)
     model, batches = nn.Linear(1, 1), list(torch.ones(4, 1))
     nn.init.zeros_(model.weight)
-    with paceline.connect(job) as worker:
+    with paceline.connect(job, f"w{rank}") as worker:
         optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker)
         for _ in optimizer.epochs("run", 1):
-            for batch in optimizer.steps(batches):
-                model(batch).sum().backward()
+            for batch in optimizer.steps(Rows(batches)):
+                optimizer.backward(model(batch).sum(), 1)
                 optimizer.step()
             if rank == 0:
-                for batch in batches if CONTROL else optimizer.steps(batches):
+                for batch in [] if CONTROL else batches:
                     with torch.no_grad():
                         model(batch)
-                    if not CONTROL:
-                        optimizer.skip()
                 with optimizer.editing("decay"), torch.no_grad():
                     model.weight.mul_(0.5)
             try:

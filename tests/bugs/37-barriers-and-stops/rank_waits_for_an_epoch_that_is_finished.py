@@ -1,14 +1,8 @@
-"""A rank that stalls for a moment at the last epoch's end, while rank 0 restarts, waits 30 minutes
-for rank 0, though the run is finished.
+"""A rank that stalls for a moment at the last epoch's end, while rank 0 restarts, must not wait for
+rank 0 once the run is finished.
 
-Three ranks have their own batches. Rank 2 is paused as the epoch's barrier opens. Rank 1 passes it,
-and is slow to save the state. Rank 0 is killed, and its restart ends in validation. Rank 2 wakes,
-and misses it. Rank 1 counts the epoch, so rank 0's next launch has nothing to do.
-Kind: hang
-Needs: rare
-Promise: A45, A46 and A53 (docs/pytorch.md, rule 6)
-Cause: python/paceline/torch/state/attendance.py:Attendance.come_to lets a restart lower its number,
-  and await_return never asks whether the epoch has been finished meanwhile (Epochs.is_behind).
+Three ranks have their own batches. Rank 2 is paused in validation. Rank 0 is killed, and its
+restart ends in validation. Rank 2 wakes, and rank 0's next launch finishes the epoch.
 """
 
 import os
@@ -16,6 +10,7 @@ import signal
 import time
 
 import torch
+from own_rows import Rows
 
 import paceline
 import paceline.torch as pt
@@ -51,11 +46,11 @@ def work(job, rank, flags, fails=False):
     model = torch.nn.Linear(1, 1)
     with paceline.connect(job, f"rank{rank}") as worker:
         optimizer = pt.Optimizer(
-            torch.optim.SGD(model.parameters(), lr=1), model, worker, rank=rank
+            torch.optim.SGD(model.parameters(), lr=1), model, worker, rank=rank, workers=3
         )
         for _ in optimizer.epochs("run", 1, {"slow": SlowState(flags)}):
-            for _ in optimizer.steps(range(3)):
-                model.weight.sum().backward()
+            for _ in optimizer.steps(Rows(range(3))):
+                optimizer.backward(model.weight.sum(), 1)
                 optimizer.step()
             flags[IN_VALIDATION] = 1
             if fails:

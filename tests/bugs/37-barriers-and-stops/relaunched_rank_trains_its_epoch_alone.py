@@ -1,17 +1,8 @@
-"""After torchrun restarts the ranks, the first one back trains its own batches of an epoch alone,
-in lockstep, so each counts twice.
+"""After torchrun restarts the ranks, the first one back must not train its own batches of an epoch
+alone. In lockstep each would count twice.
 
 Two ranks, and each step should move the weight by 1. Rank 1 crashes at the top of the second epoch,
-and is the slower to start in both launches. The first launch waits for it, and the second does not.
-With --control it does not crash.
-
-Kind: wrong answer
-Needs: ordinary fault
-Promise: A8, pytorch.md: in epochs() the first loop over own batches "waits for $WORLD_SIZE or else
-  min_workers ranks, even for one that has died", and the result is that of one process "through
-  kills, late workers and rollbacks"
-Cause: python/paceline/torch/state/attendance.py, Attendance.count counts the ranks that have ever
-  entered, so the last launch's records end await_entry. min_workers holds only a job's first step.
+and is the slower to start in both launches. With --control it does not crash.
 """
 
 import os
@@ -27,6 +18,7 @@ from verdict import CONTROL, conclude
 SCRIPT = """
 import os, sys, time
 import paceline, paceline.torch as pt, torch
+from own_rows import Rows
 
 rank, launch = int(os.environ["RANK"]), os.environ["TORCHELASTIC_RESTART_COUNT"]
 if rank == 1:  # It is still loading its data when rank 0 comes to the loop.
@@ -34,7 +26,7 @@ if rank == 1:  # It is still loading its data when rank 0 comes to the loop.
         time.sleep(0.05)
     time.sleep(3)
 model = torch.nn.ParameterList([torch.zeros(1)])
-with paceline.connect() as worker:
+with paceline.connect(name=f"rank{rank}") as worker:
     optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
     for epoch in optimizer.epochs("run", 2):
         if (rank, epoch, launch) == (1, 1, "0") and "crash" in sys.argv:
@@ -42,8 +34,8 @@ with paceline.connect() as worker:
         if (rank, epoch, launch) == (0, 1, "0") and "crash" in sys.argv:
             time.sleep(300)  # Until torchrun ends it.
         open(f"ready{launch}", "w").close()
-        for batch in optimizer.steps(range(10)):
-            (-model[0].sum()).backward()
+        for batch in optimizer.steps(Rows(range(10))):
+            optimizer.backward(-model[0].sum(), 1)
             optimizer.step()
     if rank == 0:
         open("weight", "w").write(str(model[0].item()))

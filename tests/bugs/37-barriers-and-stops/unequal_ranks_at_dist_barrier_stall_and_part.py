@@ -1,13 +1,8 @@
 """In lockstep, ranks have 3 and 4 batches of their own, and meet in dist.barrier() after each loop.
-The longer one's last step waits for stuck_timeout, and the shorter is parked. Rank 0 then takes a
-moment, as to save the model, so rank 1 trains the next loop alone, and rank 0 its own after that.
+Rank 0 then takes a moment, as to save the model. Rank 1 must not train the next loop alone.
 
 The control puts the loops in epochs().
-Kind: stall, and wrong answer
-Promise: docs/pytorch.md: in lockstep, the result of one process on the joined batches
-Cause: outside epochs() such loops do not end together, and the job knows nothing of a collective.
 """
-# Open: only a barrier of the job's makes a parked rank rejoin before the others go on.
 
 import os
 import time
@@ -30,11 +25,13 @@ def script(job, folder, rank):
     model = torch.nn.Linear(1, 1, bias=False)
     torch.nn.init.zeros_(model.weight)
     with paceline.connect(job) as worker:
-        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
+        optimizer = pt.Optimizer(
+            torch.optim.SGD(model.parameters(), lr=1), model, worker, resume=not verdict.CONTROL
+        )
         for _ in optimizer.epochs("day", 2) if verdict.CONTROL else range(2):
             began = time.monotonic()
             for _ in optimizer.steps(range(3 + rank)):
-                (-(1 + rank) * model.weight).sum().backward()
+                optimizer.backward((-(1 + rank) * model.weight).sum(), 1)
                 optimizer.step()
             dist.barrier()
             if rank == 0:

@@ -35,7 +35,7 @@ def script(job, folder, rank, trained, ended):
     with paceline.connect(job) as worker:
         optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
         for _ in optimizer.steps(range(5)):
-            model(torch.ones(2)).sum().backward()
+            optimizer.backward(model(torch.ones(2)).sum(), 1)
             optimizer.step()
     if not verdict.CONTROL:
         dist.barrier() if "--barrier" in sys.argv else dist.destroy_process_group()

@@ -36,6 +36,7 @@ def script(rank, rounded):
             worker,
             rank=rank,
             workers=2,
+            resume=False,
             preview=False,
             bits="auto",
         )
@@ -43,7 +44,7 @@ def script(rank, rounded):
             for ids in optimizer.steps([torch.arange(10)] * 50):
                 rows = data(ids)
                 rounded[rank] += bool((rows != 12345).any())
-                model[1](rows).mean().backward()
+                optimizer.backward(model[1](rows).mean(), 1)
                 time.sleep(0.01)
                 optimizer.step()
         print(

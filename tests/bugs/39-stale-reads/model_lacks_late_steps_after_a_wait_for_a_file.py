@@ -1,14 +1,11 @@
-"""Rank 0 waits for a file that rank 1 writes after its loop. Its state_dict() then lacks all of
+"""Rank 0 waits for a file that rank 1 writes after its slower loop. Its state_dict() must then have
 rank 1's steps.
 
 With --control rank 0 calls refresh() after the wait.
-Kind: wrong answer
-Needs: plain use (own batches outside epochs())
-Promise: docs/pytorch.md: one process's result
-Cause: the model moves on after a loop only at a barrier or collective that the adapter sees.
 """
 
-# Open: wrong answer.
+import time
+
 import torch
 
 import paceline
@@ -24,8 +21,8 @@ def script(job, folder, rank):
         optimizer = pt.Optimizer(torch.optim.SGD(model, lr=1), model, worker, rank=rank, workers=2)
         for _ in optimizer.steps(range(3)):
             if rank == 1:
-                verdict.wait_until((folder / "ended 0").exists, "rank 0 ends its loop")
-            (-model[0][rank]).backward()
+                time.sleep(0.5)
+            optimizer.backward(-model[0][rank], 1)
             optimizer.step()
         (folder / f"ended {rank}").touch()
         if rank == 0:

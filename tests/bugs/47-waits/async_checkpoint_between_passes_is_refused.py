@@ -32,7 +32,7 @@ def script(job, folder, rank, ends):
     saving = dist.new_group()
     model = pt.convert(nn.Sequential(nn.Embedding(200_000, 64), nn.Linear(64, 1)))
     optimizer = pt.Optimizer(
-        torch.optim.SGD(model.parameters(), lr=0.01), model, paceline.connect(job)
+        torch.optim.SGD(model.parameters(), lr=0.01), model, paceline.connect(job), resume=False
     )
     try:
         for epoch in range(3):

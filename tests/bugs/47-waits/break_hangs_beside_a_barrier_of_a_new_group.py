@@ -1,12 +1,7 @@
-"""All ranks leave an epoch's loop by break, rank 0 validates, and the job hangs for good if the
+"""All ranks leave an epoch's loop by break, and rank 0 validates. The job must not hang if the
 others wait in dist.barrier(group) with a group from new_group(), as is usual for gloo beside NCCL.
 
-Kind: hang
-Needs: plain use
-Promise: docs/pytorch.md, rule 6: "rank 0 may validate for all", and a wait for a rank that is "in a
-  collective of all ranks" is refused.
-Cause: python/paceline/torch/state/progress.py:Progress.note_left makes the model's next use wait,
-  and collectives.py:_Watch._collective sees only the default group.
+The script has resume=False, which allows that break. The control uses the default group.
 """
 
 import os
@@ -24,7 +19,7 @@ def connect(job, rank=0, workers=1):
     model = torch.nn.Linear(1, 1, bias=False)
     torch.nn.init.zeros_(model.weight)
     worker, sgd = paceline.connect(job, f"rank {rank}"), torch.optim.SGD(model.parameters(), lr=1)
-    return model, worker, pt.Optimizer(sgd, model, worker, rank=rank, workers=workers)
+    return model, worker, pt.Optimizer(sgd, model, worker, rank=rank, workers=workers, resume=False)
 
 
 def weight(job):
@@ -40,7 +35,7 @@ def launch(job, rank, store, left, ended):
     model, worker, optimizer = connect(job, rank, 2)
     for _ in optimizer.epochs("run", 2):
         for batch in optimizer.steps(range(100)):
-            (-model.weight.sum()).backward()
+            optimizer.backward(-model.weight.sum(), 1)
             optimizer.step()
             if batch == 4:
                 break

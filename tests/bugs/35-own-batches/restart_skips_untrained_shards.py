@@ -1,18 +1,14 @@
-"""A script that has a loop for each shard, and resumes from its cursor, loses shards to a restart.
+"""An epoch has a loop for each of four shards, and is killed in the third. The restart must train
+the rest of that one, and the last.
 
-It is killed in an epoch's third shard. The restart begins there, so that is its first loop, which
-yields nothing because the last launch finished a first loop. So does its second. There is no error.
-Kind: lost data
-Needs: ordinary fault
-Promise: A1 and A7 (docs/pytorch.md): a cursor carries own batches over a restart.
-Cause: python/paceline/torch/state/own_loops.py:OwnLoops.recall knows a loop only by its number in
-  the epoch, also for a worker that saves cursors.
+With --control it is not killed.
 """
 
 import os
 import signal
 
 import torch
+from own_rows import Rows
 
 import paceline
 import paceline.torch as pt
@@ -35,15 +31,14 @@ def weight(job):
 
 def launch(job, dies):
     model, worker, optimizer = connect(job)
-    done = int(worker.cursor or 0)  # Batches, of which each of an epoch's 4 shards has 5.
-    for epoch in optimizer.epochs("run", 1):
-        for shard in range(max(4 * epoch, done // 5), 4 * epoch + 4):
-            for batch in optimizer.steps(range(max(5 * shard, done), 5 * shard + 5)):
+    for _ in optimizer.epochs("run", 1):
+        for shard in range(4):
+            for batch in optimizer.steps(Rows(range(5 * shard, 5 * shard + 5))):
                 if dies and batch == 12:
                     os.kill(os.getpid(), signal.SIGKILL)
                 print("trains batch", batch)
                 (-model.weight.sum()).backward()
-                optimizer.step(cursor=b"%d" % (batch + 1))
+                optimizer.step()
     worker.close()
 
 

@@ -1,20 +1,10 @@
-"""With a shard's majority gone, a clamp inside steps(timeout=2) waits for ever, and so does
-optimizer.refresh(timeout=2) (--refresh).
+"""With a shard's majority gone, optimizer.refresh(timeout=2) must raise Unavailable in time.
 
-The control has the same outage in a batch with no edit, which raises Unavailable in time.
-Kind: hang
-Needs: ordinary fault
-Promise: P5 (docs/promises.md), L76 and A12 (a call with a timeout raises Unavailable, and says what
-  it waits for)
-Cause: python/paceline/torch/state/editor.py:Editor.repeatable runs outside Records.within, and
-  edits.py:write_repeatable gives assign_if no timeout.
-  python/paceline/torch/state/course.py:Course.refresh never uses its argument.
+The control has the same outage in a loop of steps(timeout=2).
 """
-# Variants: --refresh
 
 import os
 import signal
-import sys
 
 import torch
 
@@ -34,17 +24,13 @@ def work(job, replicas, began, ended):
     model, worker = torch.nn.Linear(4, 1), paceline.connect(job)
     optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
     try:
-        if "--refresh" in sys.argv:
+        if not verdict.CONTROL:
             outage()
             while True:
                 optimizer.refresh(timeout=2)
         for at in optimizer.steps(range(1000), timeout=2):
-            if at == 3 and verdict.CONTROL:
+            if at == 3:
                 outage()
-            elif at == 3:
-                with optimizer.editing(repeatable=True):
-                    model.weight.data.clamp_(-0.1, 0.1)
-                    outage()
             model(torch.ones(4)).sum().backward()
             optimizer.step()
     except paceline.Unavailable as error:

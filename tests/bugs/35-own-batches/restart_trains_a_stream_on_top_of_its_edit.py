@@ -1,17 +1,14 @@
-"""A restart trains a loop over a generator again, on top of the edit that has followed it.
+"""A restart must not train a rank's own stream again, on top of the edit that has followed it.
 
-With --control the worker is not killed.
-Kind: wrong answer
-Needs: ordinary fault
-Promise: A1 (docs/pytorch.md, first lines): one process's result "through kills".
-Cause: python/paceline/torch/loop/sizes.py:begins_afresh cannot tell whether a generator leaves
-  batches to a later loop, which would be lost if the restart passed over this one.
+The stream is a stateful source, since epochs() refuses a generator. With --control the worker is
+not killed.
 """
 
 import os
 import signal
 
 import torch
+from own_rows import Rows
 
 import paceline
 import paceline.torch as pt
@@ -27,7 +24,7 @@ def launch(job, dies, refused):
         with paceline.connect(job, "trainer") as worker:
             optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
             for epoch in optimizer.epochs("run", 2):
-                for _ in optimizer.steps(it for it in range(8)):
+                for _ in optimizer.steps(Rows(range(8))):
                     (-model.weight.sum()).backward()
                     optimizer.step()
                 with optimizer.editing(f"decay {epoch}"):
