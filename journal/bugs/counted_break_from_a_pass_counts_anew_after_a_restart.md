@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [limited-loops.md](../limited-loops.md).
+
 # A counted `break` from a pass counts anew after a restart
 
 A lead from an independent test of the clients. An epoch that leaves its pass after four batches, and dies after two, trains six. **Open.**

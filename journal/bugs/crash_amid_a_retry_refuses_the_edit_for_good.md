@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [stateful-sources.md](../stateful-sources.md).
+
 # A crash amid a retry refuses the edit for good
 
 **Open. Found by** an independent test of the fixes. An epoch retries its loop after a caught error, and crashes in the retry. Each restart trains the loop, and is refused at the named edit after it.

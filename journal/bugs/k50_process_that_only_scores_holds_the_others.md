@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [adapter-runs-and-verdicts.md](../adapter-runs-and-verdicts.md).
+
 # A process that only scores holds the others
 
 **Found by** a review of the known limits. After a barrier it held the next lockstep clock, and with an `Optimizer` it holds an edit.

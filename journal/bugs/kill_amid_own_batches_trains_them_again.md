@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [stateful-sources.md](../stateful-sources.md).
+
 # A kill amid own batches has them trained again
 
 **Found by** its authors, who had noted it as a limit. A restarted worker with no cursor begins its loop from the first batch.

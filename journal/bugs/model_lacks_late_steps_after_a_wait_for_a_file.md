@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [stateful-sources.md](../stateful-sources.md).
+
 # A model lacks late steps after a wait for a file
 
 **Found by** its authors, who had noted it as a limit. Rank 0's `state_dict()` had none of rank 1's steps.

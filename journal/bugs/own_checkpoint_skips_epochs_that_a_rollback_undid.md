@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [stateful-sources.md](../stateful-sources.md).
+
 # A script's own checkpoint skips epochs that a rollback undid
 
 **Found by** its authors, who had noted it as a limit. Two of four epochs stayed untrained, with no error.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [stateful-sources.md](../stateful-sources.md).
+
 # Rank 0's scoring between two loops unpairs them
 
 **Found by** an independent test of the adapter. The ranks train the second loop one after the other.

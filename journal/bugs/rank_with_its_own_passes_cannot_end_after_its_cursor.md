@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [stateful-sources.md](../stateful-sources.md).
+
 # A rank with its own passes cannot end after its cursor
 
 **Found by** an independent test of the fixes, before their release. Two ranks had passes of their own, and crashed after their last step. One's restart skipped all batches before its cursor, and was refused at `close()`.

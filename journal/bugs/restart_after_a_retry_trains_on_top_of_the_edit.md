@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [stateful-sources.md](../stateful-sources.md).
+
 # A restart after a retry trains on top of the edit
 
 **Open. Found by** an independent test of the fixes. An epoch retries a loop after a caught error, makes a named edit, and crashes. The restart trains a list again on top of the edit, if the error came before the first gradient, or if another loop followed the retry. It is then refused at the edit.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [stateful-sources.md](../stateful-sources.md).
+
 # A restart passes over a range whose body draws the data
 
 **Found by** its authors, who had noted it as a limit. Of six items, two were trained twice and two never.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [stateful-sources.md](../stateful-sources.md).
+
 # Scoring after a retried stream still misses rows
 
 **Open.** Found by an independent test of the fixes. With a scoring loop between a retried loop and its edit, a restart trains the retry's rows again and never the stream's last. 0.8.0 refuses that restart.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [stateful-sources.md](../stateful-sources.md).
+
 # Scoring after the last pass lets a restart end
 
 **Found by** its authors, as what [a fix](scoring_lifts_the_refusal_once_a_cursor_is_read.md) leaves. A restart scored the weights of a half-trained loop with a cursor, and ended well before that loop.

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [stateful-sources.md](../stateful-sources.md).
+
 # Some reads after a barrier lack a slower rank's steps
 
 **Open.** It is what remains of [a save that lacked them](save_after_dist_barrier_lacks_the_other_ranks_steps.md). After own batches outside `epochs()` and a barrier, a walk over `parameters()` gives the version at which this rank's loop ended. So does any use of a closed worker's model whose weights are all in the process. `refresh()` brings the rest.

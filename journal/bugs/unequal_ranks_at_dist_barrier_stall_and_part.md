@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [stateful-sources.md](../stateful-sources.md).
+
 # Unequal ranks at `dist.barrier()` stall, and then part
 
 A lead from an independent test of the clients. In lockstep and outside `epochs()`, ranks with 3 and 4 batches of their own meet in `dist.barrier()`, and each loop takes 10 s. **Open.**

@@ -1,3 +1,5 @@
+Closed in 0.10.0: see [stateful-sources.md](../stateful-sources.md).
+
 # A late worker that nobody has announced misses the epochs
 
 **Found by** its authors, as what [a fix](late_worker_misses_epochs.md) had left. It ends well, with none of its batches trained.

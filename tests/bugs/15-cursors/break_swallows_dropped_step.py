@@ -20,7 +20,7 @@ def with_adapter(worker, after_push):
     optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
     for batch in optimizer.steps([torch.ones(1, 1)] * 5):
         optimizer.zero_grad()
-        (-model(batch)).sum().backward()
+        optimizer.backward(-model(batch).sum(), 1)
         optimizer.step()
         after_push()
         break

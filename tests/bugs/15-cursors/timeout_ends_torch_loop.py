@@ -39,7 +39,7 @@ def main(control):
                             step.push({"weight": ([batch], [-1.0])})
                         else:
                             optimizer.zero_grad()
-                            (-model(torch.tensor([batch]))).sum().backward()
+                            optimizer.backward(-model(torch.tensor([batch])).sum(), 1)
                             optimizer.step()
                         if batch == 3 and not slow:  # A worker joins, and is slow to start.
                             slow = paceline.connect(job)

@@ -29,8 +29,7 @@ def work(job, me, first_is_done, refused):
 
     if not NO_RANK:
         be_late()
-    model = pt.convert(nn.Embedding(2, 1))
-    nn.init.zeros_(model.weight)
+    model = pt.convert(nn.Embedding(2, 1, _weight=torch.zeros(2, 1)))
     sgd = torch.optim.SGD(model.parameters(), lr=1)
     options = {
         "rank": None if NO_RANK else me,
@@ -51,6 +50,7 @@ def work(job, me, first_is_done, refused):
                     optimizer.step()
     except (ValueError, paceline.Unavailable) as error:
         print("refused:", error)
+        verdict.need("rank=" in str(error), "the refusal names what to write")
         refused.set()
     first_is_done.set()
 

@@ -22,8 +22,7 @@ import verdict
 
 
 def main(job, *_):
-    model = pt.convert(nn.Embedding(100, 1))
-    nn.init.zeros_(model.weight)
+    model = pt.convert(nn.Embedding(100, 1, _weight=torch.zeros(100, 1)))
     stream = (torch.tensor([item]) for item in range(100))
     try:
         with paceline.connect(job) as worker:
@@ -36,7 +35,7 @@ def main(job, *_):
                     if count == 10:
                         break
             untrained = (model.weight.flatten() == 0).nonzero().flatten().tolist()
-    except (ValueError, paceline.StepDropped) as error:
+    except paceline.StepDropped as error:
         print("refused:", error)
         return False
     print("items that were never trained:", untrained)

@@ -28,8 +28,7 @@ import verdict
 
 def train(job, folder, size, wait):
     """Each row counts the examples that fall on it."""
-    model = pt.convert(nn.Sequential(nn.Embedding(size, 1)))
-    nn.init.zeros_(model[0].weight)
+    model = pt.convert(nn.Sequential(nn.Embedding(size, 1, _weight=torch.zeros(size, 1))))
     with paceline.connect(job) as worker:
         sgd = torch.optim.SGD(model.parameters(), lr=1)
         optimizer = pt.Optimizer(sgd, model, worker, reduction="sum")

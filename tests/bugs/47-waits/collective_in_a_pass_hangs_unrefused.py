@@ -1,15 +1,7 @@
-"""A collective in a pass's loop is refused only once it has returned. If one rank never comes to
-the first, both hang, with no refusal.
+"""A collective in a pass's loop must be refused even if another rank never comes to it.
 
 Here the ranks log by all_reduce in every 100th batch, and the pass has 199. Any pass with fewer
-than 100 batches for each rank can do it, as can its rest after a restart. The control has 200
-batches, and is refused.
-Kind: hang
-Needs: plain use
-Promise: A5 (docs/pytorch.md, Porting a script: a collective in a pass's loop "would hang, and is
-  refused")
-Cause: python/paceline/torch/loop/distributed.py:watch_collectives only compares the group's count
-  of collectives at the batch's end.
+than 100 batches for each rank can do it, as can its rest after a restart. The control has 200.
 """
 
 import os

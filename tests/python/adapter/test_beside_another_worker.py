@@ -29,15 +29,17 @@ def pair(job):
         yield wrapped(first), wrapped(second)
 
 
-def test_a_step_sees_anothers_edit_of_a_part_that_nobody_trains(pair):
-    (model, optimizer), (_, other) = pair
+def test_no_edit_comes_amid_anothers_loop(pair):
+    (model, optimizer), (other_model, other) = pair
     seen = []
     for _ in optimizer.steps(range(2)):
         seen.append(model.bias.item())
-        other.worker.assign({"bias": [5]})
+        refused = pytest.raises(paceline.InvalidArgument, match="gone on")
+        with refused, other.editing(f"bias {len(seen)}"):
+            other_model.bias.data.fill_(5)
         step(model, optimizer)
         optimizer.ticket.wait()  # In async, only its own saved step makes a read that fresh.
-    assert seen == [0, 5]
+    assert seen == [0, 0]
 
 
 def test_a_loop_ends_with_the_steps_that_have_followed_its_last_pause(pair):

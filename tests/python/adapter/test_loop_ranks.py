@@ -259,7 +259,7 @@ def test_a_newcomer_goes_on_from_the_others_scale(job, worker):
     model, optimizer = wrap(worker, scaler=scalers[0])
     scaled(model, optimizer, scalers[0], optimizer.steps(JOINED[:1]), 0)
     with optimizer.paused(), paceline.connect(job) as newcomer:
-        model, optimizer = wrap(newcomer, scaler=scalers[1], rank=1)
+        model, optimizer = wrap(newcomer, scaler=scalers[1], rank=1, workers=1)
         assert scaled(model, optimizer, scalers[1], optimizer.steps(JOINED[:1]), None) == [4, 4]
 
 

@@ -1,6 +1,5 @@
 """Ranks that do unequal parts of an epoch all end it alike."""
 
-import pickle
 from contextlib import nullcontext
 from functools import partial
 
@@ -17,7 +16,6 @@ from state_support import (
     rows_of,
     share_of,
     train,
-    until,
     until_awaited,
     wrap,
 )
@@ -63,7 +61,10 @@ def test_ranks_end_an_epochs_loop_at_one_place_of_their_schedule(job):
     assert on_ranks(job, script, workers=2) == [3, 3]
 
 
-def test_a_worker_that_is_stopped_before_its_epoch_hears_how_that_ended(job):
+def test_a_worker_that_comes_after_a_verdicts_stop_hears_how_the_epochs_ended(job):
+    paceline.set_mode(
+        "async", job
+    )  # In lockstep, two workers that pause take their clock together.
     with paceline.connect(job) as first, paceline.connect(job) as late:
         (model, optimizer), (late_model, late_optimizer) = wrap(first), wrap(late)
         state, late_state = {"best": None}, {"best": None}
@@ -72,7 +73,6 @@ def test_a_worker_that_is_stopped_before_its_epoch_hears_how_that_ended(job):
                 train(model, optimizer, items("epoch 0"))
                 state["best"] = 0.5
                 optimizer.stop_job()
-        until(lambda: late.stopped)
         assert not list(late_optimizer.epochs("run", 3, late_state))
         assert late_state == {"best": 0.5}
         assert rows_of(late_model) == [1] * ROWS
@@ -103,26 +103,22 @@ def test_a_rate_that_one_rank_sets_between_two_loops_is_refused(job, changed):
             ranks[rank].param_groups[0]["lr"] = 0.5
         loops = [iter(it.steps(items("second"))) for it in ranks]
         next(loops[0])
-        second[0](next(loops[1])).backward()
-        refused = pytest.raises(paceline.InvalidArgument, match="on every rank")
+        refused = pytest.raises(paceline.InvalidArgument, match="began with the rates")
         with refused if len(changed) == 1 else nullcontext():
-            ranks[1].step()
+            next(loops[1])
         for each in loops + epochs:
             each.close()
 
 
-@pytest.mark.parametrize("how", ["state_dict", "pickle", "export"])
-def test_a_restart_that_stops_atop_a_half_trained_epoch_cannot_save(job, tmp_path, how):
+def test_a_restart_that_leaves_atop_a_half_trained_epoch_neither_hides_nor_ends_it(job):
     with launch(job) as (model, optimizer):
         for _ in optimizer.epochs("run", 1):
             train(model, optimizer, items("all"), crash_at=2)
     with launch(job) as (model, optimizer):
         for _ in optimizer.epochs("run", 1):
             break
-        save = {
-            "state_dict": model.state_dict,
-            "pickle": partial(pickle.dumps, model),
-            "export": partial(paceline.export, tmp_path / "model", job),
-        }[how]
-        with pytest.raises(paceline.InvalidArgument, match="partly trained"):
-            save()
+        assert rows_of(model) == [1] * 4 + [0] * 8
+    with launch(job) as (model, optimizer):
+        for _ in optimizer.epochs("run", 1):
+            train(model, optimizer, items("all"))
+    assert in_job(job) == [1] * ROWS
