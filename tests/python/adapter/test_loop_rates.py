@@ -256,7 +256,7 @@ def test_a_schedule_for_another_fleet_needs_another_run(job):
         return pytest.approx(seen, abs=1e-5)
 
     assert launch(1, workers=2) == [1, 1]
-    with pytest.raises(paceline.InvalidArgument, match="began with workers=2"):
+    with pytest.raises(paceline.InvalidArgument, match=r"workers=\) 2"):
         launch(3, workers=1)
     assert launch(2, workers=2) == [0.5, 0.5]
     assert launch(1, workers=1, run="resized") == [1, 0.5]

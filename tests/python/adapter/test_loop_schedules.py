@@ -452,7 +452,7 @@ def test_more_workers_than_its_schedule_is_for_may_share_a_pass(job):
 
 @pytest.mark.parametrize(
     ("fleet", "loop_options", "words"),
-    [({"workers": 2}, {}, "began with workers=1"), ({}, {"accumulate": 2}, "steps of size 5")],
+    [({"workers": 2}, {}, r"workers=\) 1"), ({}, {"accumulate": 2}, r"accumulate\) 5")],
 )
 def test_a_relaunch_that_would_count_otherwise_is_refused(job, fleet, loop_options, words):
     with launch(job) as script:
