@@ -34,7 +34,6 @@ from paceline.torch.model.declare import Declarer
 from paceline.torch.model.inventory import Converted
 from paceline.torch.model.layout import Layout
 from paceline.torch.model.mirror import Mirror
-from paceline.torch.state.start import Start
 
 
 def loaded(first):
@@ -51,20 +50,20 @@ def warm(first, **options):
     return partial(loaded, first), options
 
 
-OTHER_NAME, LOST, REPLACES = "gives start=", r"would be lost.*start=NAME", "Load them in this"
+OTHER_NAME, LOST = "gives start=", r"would be lost.*start=NAME"
 TAKEN = "another live worker has rank 0"
 # The first launch, what it goes on to do, the second launch, and that one's weights or its error.
 LAUNCHES = {
     "the first worker's count": (cold(1), None, cold(2), 1),
-    "a relaunched rank 0 replaces them": (cold(1, rank=0), None, cold(2, rank=0), 2),
-    "also those of a worker with no rank": (cold(1), None, cold(2, rank=0), 2),
-    "but not after a step": (cold(1, rank=0), "step", cold(2, rank=0), 1),
-    "nor after an edit": (cold(1, rank=0), "edit", cold(2, rank=0), 1),
+    "also for a relaunched rank 0": (cold(1, rank=0), None, cold(2, rank=0), 1),
+    "even those of a worker with no rank": (cold(1), None, cold(2, rank=0), 1),
+    "and after a step": (cold(1, rank=0), "step", cold(2, rank=0), 1),
+    "or an edit": (cold(1, rank=0), "edit", cold(2, rank=0), 1),
     "a rank does not wait for a rank 0 that has left": (cold(1, rank=0), None, cold(2, rank=1), 1),
-    "a named relaunch replaces them": (cold(1, rank=0), None, cold(2, rank=0, start="a"), 2),
+    "a named relaunch": (cold(1, rank=0), None, cold(2, rank=0, start="a"), OTHER_NAME),
     "a name stands for its weights": (cold(1, start="a"), None, cold(2, rank=0, start="a"), 1),
     "also for loaded ones": (warm(1, start="a"), None, cold(2, rank=0, start="a"), 1),
-    "until others are loaded": (warm(1, start="a"), None, warm(2, rank=0, start="a"), 2),
+    "whatever is loaded later": (warm(1, start="a"), None, warm(2, rank=0, start="a"), 1),
     "a named restart goes on": (warm(1, start="a"), "step", warm(2, rank=0, start="a"), 1),
     "a name that comes second": (cold(1), None, cold(2, start="a"), OTHER_NAME),
     "a name that comes after a step": (cold(1), "step", cold(2, rank=0, start="a"), OTHER_NAME),
@@ -77,8 +76,8 @@ LAUNCHES = {
     "another rank's load": (warm(1), "step", warm(2, rank=1), LOST),
     "the same load again": (warm(1), "step", warm(1, rank=0), 1),
     "no load after one": (warm(1), "step", cold(2, rank=0), 1),
-    "a relaunch with another load": (warm(1, rank=0), None, warm(2, rank=0), 2),
-    "a relaunch that would undo a load": (warm(1), None, cold(2, rank=0), REPLACES),
+    "a relaunch with another load": (warm(1, rank=0), None, warm(2, rank=0), LOST),
+    "a relaunch does not undo a load": (warm(1), None, cold(2, rank=0), 1),
     "a worker with no rank trains on a load": (warm(1), None, cold(2), 1),
 }
 
@@ -112,11 +111,7 @@ def test_workers_that_start_at_once_get_one_whole_model(job):
     assert len(set.union(*seen)) == 1
 
 
-@pytest.mark.parametrize("is_relaunch", [False, True])
-def test_other_ranks_wait_for_rank_0s_warm_start(job, monkeypatch, is_relaunch):
-    if is_relaunch:
-        with launch(job, warm(1)[0](), rank=0):
-            pass
+def test_other_ranks_wait_for_rank_0s_warm_start(job, monkeypatch):
     looks, read_again = [], Layout.read_again
     monkeypatch.setattr(Layout, "read_again", lambda it: (looks.append(it), read_again(it)))
 
@@ -128,29 +123,13 @@ def test_other_ranks_wait_for_rank_0s_warm_start(job, monkeypatch, is_relaunch):
     assert in_threads(partial(script, 0), partial(script, 1)) == [[2] * ROWS] * 2
 
 
-def test_a_step_on_weights_that_are_replaced_is_computed_again(job):
-    with launch(job, Tally(1), rank=0):
-        pass
-    with launch(job, rank=1) as (model, optimizer):
-        seen = []
-        for batch in optimizer.steps([[0]]):
-            seen.append((loss := model(batch) * model.mark[0]).item())
-            if len(seen) == 1:
-                with launch(job, Tally(3), rank=0):
-                    pass
-            loss.backward()
-            optimizer.step()
-    assert (seen, in_job(job)[:2]) == ([-1, -9], [3 + 3, 3])
-
-
-def test_a_rank_that_was_there_first_is_refused_once_rank_0_has_brought_a_name(job):
-    with launch(job, rank=0):
-        pass
-    with launch(job, rank=1) as made:
-        with launch(job, Tally(3), rank=0, start="b"):
-            pass
-        with pytest.raises(ValueError, match=OTHER_NAME):
-            train(*made, [[0]])
+def test_a_verdict_before_any_step_was_on_the_weights_that_a_restart_trains(job):
+    for first in 1, 2:
+        with launch(job, Tally(first), rank=0) as (model, optimizer):
+            for _ in optimizer.epochs("baseline", 1, state := {"before": 0.0}):
+                state["before"] = rows_of(model)[0]
+            train(model, optimizer, items("day"), crash_at=0 if first == 1 else None)
+    assert (state["before"], in_job(job)) == (1, [2] * ROWS)
 
 
 def test_a_start_that_was_cut_off_leaves_none_of_its_values(job, monkeypatch):
@@ -229,7 +208,7 @@ def test_a_rollback_past_the_start_is_named_wherever_it_lands(
 
 
 @pytest.mark.parametrize(
-    ("owner", "method"), [(paceline.Snapshot, "keys"), (Converted, "every_row")]
+    ("owner", "method"), [(Layout, "describing_atoms"), (Converted, "every_row")]
 )
 def test_nobody_waits_for_a_load_that_a_rollback_has_cut_short(
     job, tmp_path, monkeypatch, owner, method
@@ -245,7 +224,10 @@ def test_nobody_waits_for_a_load_that_a_rollback_has_cut_short(
         pass
 
 
-def test_a_large_table_goes_in_pieces_also_when_it_is_replaced(job, monkeypatch):
+def test_a_large_table_goes_in_pieces_also_over_a_start_that_was_cut_off(job, monkeypatch):
+    def crash(_):
+        raise Crash
+
     sizes, assign = [], paceline._conditions._assign_if
 
     def measured(worker, updates, *rest):
@@ -259,42 +241,13 @@ def test_a_large_table_goes_in_pieces_also_when_it_is_replaced(job, monkeypatch)
         model = nn.Sequential(nn.Embedding(10**10, 1, device="meta"))
         pieces = ((it, torch.full((1000, 1), float(first))) for it in ids.split(1000))
         pt.convert(model, init=paceline.Constant(0), values={"0": pieces})
-        with launch(job, model, rank=0):
-            assert set(model(ids).flatten().tolist()) == {first}
+        with monkeypatch.context() as patch:
+            if first == 1:
+                patch.setattr(Layout, "describing_atoms", crash)
+            with suppress(Crash), paceline.connect(job) as worker:
+                wrap(worker, model, rank=0)
+        assert set(paceline.observe(job).read({"0.weight": ids})["0.weight"].ravel()) == {first}
     assert max(sizes) <= 1000
-
-
-@pytest.mark.parametrize("goes_on_with", ["a step", "an edit"])
-def test_no_rank_uses_weights_that_are_half_replaced(job, monkeypatch, goes_on_with):
-    is_half, atoms_of = threading.Event(), Layout.atoms_of
-    owner, wait = Start, "require_own"
-    looks, waiting = [], getattr(owner, wait)
-
-    def slowly(layout, table):
-        yield from atoms_of(layout, table)
-        is_half.set()
-        until(lambda: looks)
-
-    def go_on(model, optimizer):
-        if goes_on_with == "an edit":
-            with optimizer.editing("copy"):
-                model.rows.weight.data[0] += model.mark[0]
-            return
-        for batch in optimizer.steps([[0]] if optimizer.worker.name == "w1" else []):
-            optimizer.backward(model(batch) * model.mark[0], 1)
-            optimizer.step()
-
-    def relaunch():
-        with launch(job, Tally(3), "w0", rank=0, run="a") as made:
-            go_on(*made)
-
-    with launch(job, Tally(1), rank=0, run="a"):
-        pass
-    with launch(job, name="w1", rank=1, run="a") as made:
-        monkeypatch.setattr(Layout, "atoms_of", slowly)
-        monkeypatch.setattr(owner, wait, lambda *given: (looks.append(given), waiting(*given)))
-        in_threads(relaunch, lambda: is_half.wait(120) and go_on(*made))
-    assert in_job(job)[:2] == [6, 3]
 
 
 def test_a_relaunch_keeps_what_was_assigned_since(job):
@@ -325,7 +278,7 @@ def test_tables_that_were_declared_by_hand_keep_their_values(job):
 
 
 def test_a_worker_that_is_late_with_a_grown_vocabulary_adds_no_rows(job, monkeypatch):
-    with launch(job, Tally(rows=2)) as made:
+    with launch(job, Tally(rows=2), "first") as made:
         train(*made, [[0]])
     has_read, has_trained, read_again = threading.Event(), threading.Event(), Layout.read_again
 
@@ -341,8 +294,10 @@ def test_a_worker_that_is_late_with_a_grown_vocabulary_adds_no_rows(job, monkeyp
 
     def early():
         assert has_read.wait(120)
-        with launch(job, Tally(1), strict=False) as made:
-            train(*made, [[2]])
+        with launch(job, Tally(1), strict=False) as (model, optimizer):
+            for batch in optimizer.steps([[2]], resumes_itself=True):
+                optimizer.backward(model(batch), 1)
+                optimizer.step()
         has_trained.set()
 
     paceline.set_mode("async", job)
@@ -402,7 +357,7 @@ def test_a_second_live_worker_with_one_rank_is_refused(job, is_paused):
 def test_a_worker_takes_the_rank_of_one_with_its_name(job):
     wrap(first := paceline.connect(job, "w"), Tally(1), rank=0)
     with launch(job, Tally(2), "w", rank=0):
-        assert in_job(job) == [2] * ROWS
+        assert in_job(job) == [1] * ROWS
     with pytest.raises(paceline.Replaced):
         first.begin()
 
@@ -442,9 +397,8 @@ def test_a_worker_takes_the_rank_of_one_that_turns_out_to_be_dead(fault):
 def test_the_rank_is_the_environments_by_default(job, monkeypatch):
     monkeypatch.setenv("RANK", "0")
     monkeypatch.setenv("WORLD_SIZE", "1")
-    for first in (1, 2):
-        with launch(job, Tally(first)):
-            assert in_job(job) == [first] * ROWS
+    with launch(job), paceline.connect(job) as second, pytest.raises(ValueError, match=TAKEN):
+        wrap(second)
 
 
 def test_a_warm_start_in_an_edit_counts_once_through_a_crash_before_the_first_step(job):

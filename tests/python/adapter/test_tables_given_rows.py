@@ -106,8 +106,9 @@ def test_values_that_would_be_lost_are_refused_and_the_same_are_not(worker, make
 
 @pytest.mark.parametrize("make", [from_pieces, collection])
 def test_a_table_that_starts_anew_goes_by_its_new_values(worker, make):
-    start(make([0]), worker, rank=0)
     assert start(make([1]), worker, rank=0) == start(make([1]), worker) == [0, 2, 0, 0, 0, 0]
+    with pytest.raises(ValueError, match="values= would be lost"):
+        start(make([0]), worker, rank=0)
     paceline.drop_table("rows" if make is collection else "0.weight", worker.job)
     assert start(make([2]), worker) == start(make([2]), worker) == [0, 0, 3, 0, 0, 0]
     with pytest.raises(ValueError, match="values= would be lost"):

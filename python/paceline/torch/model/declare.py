@@ -79,10 +79,6 @@ class Declarer:
         if rows is not None:  # The servers draw the others.
             yield from rows.starting_pieces(name, first)
 
-    def has_values(self, name: str) -> bool:
-        rows = self._rows_of(name)
-        return rows is not None and bool(rows.has_values or rows.given or rows.checksums.get(name))
-
     def starts_from_values(self, name: str) -> bool:
         """From values=, if there are any, and not from a load or the module's own weights."""
         rows = self._rows_of(name)
