@@ -29,20 +29,26 @@ class Outdated:
     def __bool__(self) -> bool:
         return self._is_set
 
-    def set(self, tensors: Sequence[Tensor]) -> None:
-        self._is_set = True
-        for tensor in tensors:
-            if id(tensor) not in self._trapped:
-                kind = type(tensor)
-                if kind not in self._traps:
-                    self._traps[kind] = self._trap(kind)
-                self._trapped[id(tensor)] = tensor, kind
-                tensor.__class__ = self._traps[kind]
-                arm(tensor)
+    def set(self, tensors: Sequence[Tensor]) -> bool:
+        """True if it has taken any from another, as for a part that two served models share."""
+        self._is_set, is_shared = True, False
+        new = {id(it): it for it in tensors if id(it) not in self._trapped}
+        for key, tensor in new.items():
+            kind = type(tensor)
+            if (other := getattr(kind, "_outdated", None)) is not None:
+                (_, kind), is_shared = other._trapped.pop(key), True
+            if kind not in self._traps:
+                self._traps[kind] = self._trap(kind)
+            self._trapped[key] = tensor, kind
+            tensor.__class__ = self._traps[kind]
+        if new:
+            arm(new.values())
+        return is_shared
 
     def clear(self) -> None:
+        if self._trapped:
+            disarm(it for it, _ in self._trapped.values())
         for tensor, kind in self._trapped.values():
-            disarm(tensor)
             tensor.__class__ = kind
         self._trapped, self._is_set = {}, False
 
@@ -66,7 +72,7 @@ class Outdated:
         # These two would make a tensor of the trap's class.
         copying = {method: after_update(method) for method in ("__deepcopy__", "__reduce_ex__")}
         uses = {"__torch_function__": classmethod(intercept), "_tripped": lambda _: self._update()}
-        return type(kind.__name__, (kind,), uses | copying)
+        return type(kind.__name__, (kind,), {**uses, **copying, "_outdated": self})
 
 
 def _needs_values(function: Any, args: Any, kwargs: Any) -> bool:

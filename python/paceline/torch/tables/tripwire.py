@@ -7,6 +7,7 @@ operator comes here only if it is given such a tensor.
 An armed tensor's class has `_tripped()`, which disarms it or raises.
 """
 
+from collections.abc import Iterable
 from contextlib import AbstractContextManager
 from functools import cache
 from typing import Any, cast
@@ -22,12 +23,12 @@ _KEYS = _C.DispatchKeySet(_C._parse_dispatch_key(_KEY))
 _DEVICES = "cpu", "cuda", "mps", "xpu"  # Elsewhere `tensor.data =` cannot change the keys.
 
 
-def arm(tensor: Tensor) -> None:
-    _change_keys(tensor, is_armed=True)
+def arm(tensors: Iterable[Tensor]) -> None:
+    _change_keys(tensors, is_armed=True)
 
 
-def disarm(tensor: Tensor) -> None:
-    _change_keys(tensor, is_armed=False)
+def disarm(tensors: Iterable[Tensor]) -> None:
+    _change_keys(tensors, is_armed=False)
 
 
 def untripped() -> AbstractContextManager[None]:
@@ -35,15 +36,13 @@ def untripped() -> AbstractContextManager[None]:
     return cast(AbstractContextManager[None], _C._ExcludeDispatchKeyGuard(_KEYS))
 
 
-def _change_keys(tensor: Tensor, is_armed: bool) -> None:
+def _change_keys(tensors: Iterable[Tensor], is_armed: bool) -> None:
     """`tensor.data = other` takes the keys of the other, and leaves autograd's state alone."""
-    with _C.DisableTorchFunction(), _C._DisableTorchDispatch(), untripped():
-        if tensor.device.type not in _DEVICES:
-            return
-        blanks = _blanks(tensor.device, tensor.dtype)
-        # One that is sparse, say, or was made in inference mode, has keys that must stay.
-        if _C._dispatch_keys(tensor) == _C._dispatch_keys(blanks[not is_armed]):
-            with outside_modes():
+    with _C.DisableTorchFunction(), untripped(), outside_modes():
+        for tensor in tensors:
+            blanks = _blanks(tensor.device, tensor.dtype)
+            # One that is sparse, say, or was made in inference mode, has keys that must stay.
+            if blanks and _C._dispatch_keys(tensor) == _C._dispatch_keys(blanks[not is_armed]):
                 other: Any = blanks[is_armed].data
                 tensor.data = other.set_(tensor.data)
 
@@ -59,12 +58,13 @@ class _Keyed(Tensor):
 @cache
 def _blanks(device: torch.device, dtype: torch.dtype) -> dict[bool, Tensor]:
     """Empty tensors, with the key and without."""
+    if device.type not in _DEVICES:
+        return {}
     _library()
-    with outside_modes():
-        blanks = {it: torch.empty(0, device=device, dtype=dtype) for it in (False, True)}
-        blanks[True].data = Tensor._make_wrapper_subclass(
-            _Keyed, (0,), device=device, dtype=dtype, _extra_dispatch_keys=_KEYS
-        )
+    blanks = {it: torch.empty(0, device=device, dtype=dtype) for it in (False, True)}
+    blanks[True].data = Tensor._make_wrapper_subclass(
+        _Keyed, (0,), device=device, dtype=dtype, _extra_dispatch_keys=_KEYS
+    )
     return blanks
 
 
