@@ -17,7 +17,7 @@ def main(job, *_):
     rows = pt.EmbeddingCollection({"user": 1}, values={"user": torch.ones(2, 1)})
     model = nn.ModuleDict({"rows": rows, "top": nn.Linear(1, 1)})
     sgd = torch.optim.SGD(model.parameters(), lr=0.2)
-    optimizer = pt.Optimizer(sgd, model, paceline.connect(job))
+    optimizer = pt.Optimizer(sgd, model, paceline.connect(job), run="day", resume=False)
 
     def scores():
         return model.top(rows({"user": torch.arange(2)})["user"]).flatten()
@@ -37,7 +37,7 @@ def main(job, *_):
                 model.load_state_dict(best)
             for name, tensor in () if CONTROL else model.state_dict().items():
                 tensor.copy_(best[name])
-    except (paceline.InvalidArgument, RuntimeError) as error:  # PyTorch's, for a read-only tensor.
+    except RuntimeError as error:  # PyTorch's, for a read-only tensor.
         print(f"refused: {error}")
         return False
     seen = scores().tolist()

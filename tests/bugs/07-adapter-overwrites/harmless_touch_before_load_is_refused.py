@@ -34,16 +34,12 @@ def script(job, rank, barrier, has_loaded):
     model, ids = nn.Sequential(nn.Embedding(4, 2), nn.Linear(2, 1)), torch.arange(4)
     best, expected = copy.deepcopy(model.state_dict()), model(ids)
     optimizer = torch.optim.SGD(pt.convert(model).parameters(), lr=0.1)
-    optimizer = pt.Optimizer(optimizer, model, paceline.connect(job), rank=rank)
-    for index in optimizer.steps(range(2)):
+    optimizer = pt.Optimizer(optimizer, model, paceline.connect(job), rank=rank, workers=2)
+    for _ in optimizer.steps(range(2)):
         optimizer.zero_grad()
-        model(ids).sum().backward()
+        optimizer.backward(model(ids).sum(), len(ids))
         optimizer.step()
-        if "--to" in sys.argv and index == rank == 1:
-            barrier.wait(30)
-            forks.wait(has_loaded)
-    if "--to" not in sys.argv or rank == 0:
-        barrier.wait(30)
+    barrier.wait(30)
     if rank == 1:  # As when it reads the file more slowly.
         forks.wait(has_loaded)
     load_checkpoint(model, best)

@@ -34,10 +34,10 @@ def load_elsewhere(model, weight):
 def script(job, rank, barrier):
     model, x, scores = nn.Linear(1, 1, bias=False), torch.ones(1, 1), []
     optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
-    optimizer = pt.Optimizer(optimizer, model, paceline.connect(job), rank=rank)
+    optimizer = pt.Optimizer(optimizer, model, paceline.connect(job), rank=rank, workers=2)
     for _ in optimizer.steps(range(2)):
         optimizer.zero_grad()
-        model(x).backward()
+        optimizer.backward(model(x), 1)
         optimizer.step()
     load_alone = load_elsewhere if CONTROL else load
     barrier.wait(30)

@@ -1,4 +1,4 @@
-"""Two ranks halve a parameter at the top of each epoch of epochs(), which the docs say counts once.
+"""Two ranks halve a parameter in the verdict of each epoch of epochs(), which counts once.
 The script is launched again for the next day, or with --restart in the middle of its epochs. The
 rank that did not write the first launch's first edit takes that old edit for this one, and raises.
 """
@@ -27,14 +27,14 @@ def trainer(job, rank, name, count, errors):
     optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 0.01), model, worker, rank=rank)
     try:
         for epoch in optimizer.epochs(name, count):
-            with optimizer.editing(f"{name}, {epoch}"), torch.no_grad():
-                model.scale.mul_(0.5)
             for batch in optimizer.steps(
                 paceline.Pass(f"{name}, {epoch}", 64, batch=8, fingerprint="data")
             ):
                 optimizer.zero_grad()
                 model(torch.ones(len(batch), 4)).square().mean().backward()
                 optimizer.step()
+            with optimizer.editing(f"{name}, {epoch}"), torch.no_grad():
+                model.scale.mul_(0.5)
     except paceline.InvalidArgument as error:
         print(f"rank {rank} in epoch {epoch} of '{name}': {error}", flush=True)
         errors.set()

@@ -14,7 +14,9 @@ from verdict import CONTROL, conclude, on_cluster
 
 def main(job, *_):
     model, worker = pt.convert(nn.Sequential(nn.Embedding(4, 2))), paceline.connect(job)
-    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1.0), model, worker)
+    optimizer = pt.Optimizer(
+        torch.optim.SGD(model.parameters(), lr=1.0), model, worker, run="day", resume=False
+    )
     weight = model[0].weight
     average = weight.data.clone()
     for _ in optimizer.steps(range(5)):

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+import uuid
 
 import torch
 from torch import nn
@@ -50,7 +51,9 @@ def score(job):
 def train(job):
     model = pt.convert(Model())
     with paceline.connect(job) as worker:
-        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
+        optimizer = pt.Optimizer(
+            torch.optim.SGD(model.parameters(), lr=1), model, worker, run=uuid.uuid4().hex
+        )
         for ids in optimizer.steps([torch.tensor([0])] * 5):
             optimizer.zero_grad()
             (-model(ids).sum()).backward()

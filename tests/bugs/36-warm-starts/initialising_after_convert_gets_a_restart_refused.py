@@ -1,12 +1,9 @@
-"""A seeded script calls nn.init.orthogonal_ after convert(), and loads nothing. Its restart with
-another number of threads is refused as a lost warm start, since the last bits differ.
+"""A seeded script calls nn.init.orthogonal_ after convert(), and loads nothing. With start=, its
+restart must not be refused, though it has another number of threads and the last bits differ.
 
-The control initialises before convert(). Older versions go on from the job's weights.
-Kind: broken promise (an error where it should work)
+The control initialises before convert(), and needs no start=.
 Needs: an ordinary fault
-Promise: A1 and A21 ("Weights with no name are only initial values")
-Cause: python/paceline/torch/tables/written.py:_inputs supposes that an initializer goes only by
-  PyTorch's CPU generator, version and instruction set.
+Promise: docs/pytorch.md: a write after convert() needs start=
 """
 
 import torch
@@ -15,6 +12,8 @@ import paceline
 import paceline.torch as pt
 
 import verdict
+
+START = "" if verdict.CONTROL else "orthogonal"
 
 
 def initialise(weight, threads):
@@ -31,9 +30,11 @@ def launch(job, threads):
     if verdict.CONTROL:
         pt.convert(model)
     with paceline.connect(job, "trainer") as worker:
-        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=0.01), model, worker)
-        for ids in optimizer.steps(torch.arange(8).split(4)):
-            model(ids).sum().backward()
+        optimizer = pt.Optimizer(
+            torch.optim.SGD(model.parameters(), lr=0.01), model, worker, start=START
+        )
+        for ids in optimizer.steps(paceline.Pass("day", 8, 4, fingerprint="ids")):
+            model(torch.as_tensor(ids)).sum().backward()
             optimizer.step()
 
 

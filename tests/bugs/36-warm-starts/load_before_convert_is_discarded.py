@@ -1,12 +1,11 @@
-"""Weights that are loaded before convert(), with no start=, give way to a trial run's.
+"""Weights that are loaded before convert(), with no start=, must not give way to a trial run's.
+The load is refused.
 
-With --control they are loaded after it, and that is refused.
+With --control they are loaded after convert().
 Kind: lost data
 Needs: plain use
-Cause: convert() is given the same kind of model by a restart that draws its weights with no seed.
 """
 
-# Open: nothing shows the load.
 import torch
 
 import paceline

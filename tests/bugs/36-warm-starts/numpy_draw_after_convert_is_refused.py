@@ -1,14 +1,10 @@
-"""A script seeds PyTorch, and after convert() draws its weights from NumPy with no seed. Its
-restart is refused as a lost warm start.
+"""A script seeds PyTorch, and after convert() draws its weights from NumPy with no seed. It is
+refused in its first launch, and with start= both that and its restart train.
 
-The control initialises before convert(). Older versions go on from the job's weights.
-Kind: broken promise (an error where it should work)
+The control initialises before convert(), and needs no start=.
 Needs: an ordinary fault
-Promise: A1 and A21 ("Weights with no name are only initial values")
-Cause: python/paceline/torch/tables/written.py:_inputs supposes that an initializer goes only by
-  PyTorch's CPU generator, version and instruction set.
+Promise: docs/pytorch.md: a write after convert() needs start=
 """
-# Open: a script that copies other pretrained weights makes the same calls.
 
 import numpy as np
 import torch
@@ -23,7 +19,7 @@ def initialise(weight):
     weight.data.copy_(torch.from_numpy(np.random.default_rng().normal(size=weight.shape)))
 
 
-def launch(job):
+def launch(job, start):
     torch.manual_seed(0)
     model = torch.nn.Sequential(torch.nn.Embedding(8, 256), torch.nn.Linear(256, 256))
     if not verdict.CONTROL:
@@ -32,16 +28,24 @@ def launch(job):
     if verdict.CONTROL:
         pt.convert(model)
     with paceline.connect(job, "trainer") as worker:
-        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=0.01), model, worker)
-        for ids in optimizer.steps(torch.arange(8).split(4)):
-            model(ids).sum().backward()
+        optimizer = pt.Optimizer(
+            torch.optim.SGD(model.parameters(), lr=0.01), model, worker, start=start
+        )
+        for ids in optimizer.steps(paceline.Pass("day", 8, 4, fingerprint="ids")):
+            model(torch.as_tensor(ids)).sum().backward()
             optimizer.step()
 
 
 def main(job, scratch, control):
-    launch(job)
+    if not control:
+        try:
+            launch(job, "")
+            return True
+        except paceline.InvalidArgument as error:
+            verdict.need("start=NAME" in str(error), str(error))
     try:
-        launch(job)
+        for _ in range(2):
+            launch(job, "" if control else "drawn")
     except paceline.InvalidArgument as error:
         print("refused:", error)
         return True

@@ -1,11 +1,10 @@
-"""A script that draws initial weights from NumPy with no seed, and gives them with
-load_state_dict() before convert(), as for GloVe with random rows for unknown words, is refused at
-every restart.
+"""A script draws initial weights from NumPy with no seed, and gives them with load_state_dict()
+before convert(), as for GloVe with random rows for unknown words. With start=, its restart must not
+be refused.
 
 With --control it draws them from PyTorch.
 Kind: needless error
-Promise: docs/pytorch.md: weights with no name are only initial values.
-Cause: early_loads takes from_numpy()'s memory for a file's, since it cannot be resized.
+Promise: docs/pytorch.md: a warm start gives start=, and that name stands for its weights
 """
 
 import numpy as np
@@ -24,7 +23,9 @@ def launch(job):
         drawn = torch.randn_like(drawn) if verdict.CONTROL else drawn
         layer.load_state_dict({"weight": drawn}, strict=False)
     with paceline.connect(job) as worker:
-        pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), pt.convert(model), worker)
+        pt.Optimizer(
+            torch.optim.SGD(model.parameters(), lr=1), pt.convert(model), worker, start="glove"
+        )
 
 
 def main(job, *_):

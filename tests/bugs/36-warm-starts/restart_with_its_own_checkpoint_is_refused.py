@@ -1,10 +1,9 @@
-"""A restart that loads the state_dict() of its own trainer's `best = copy.deepcopy(model)` is
-refused. So is one that has saved with safetensors, or as `{k: v.cpu() for ...}`.
+"""A restart loads the state_dict() of its own trainer's `best = copy.deepcopy(model)`. With start=
+from the first launch on, it must not be refused.
 
 With --control it saves the model's own state_dict().
-Kind: needless error (that shows only at the first restart, when start= can no longer be given)
-Promise: a script that worked on 0.8.0 goes on working.
-Cause: early_loads.sign is called only for the linked model, and writes only _metadata (d09acfb5).
+Kind: needless error
+Promise: docs/pytorch.md: with start=, the job's weights replace whatever the script has loaded
 """
 
 import copy
@@ -22,7 +21,9 @@ def launch(job, path):
     if path.exists():
         model.load_state_dict(torch.load(path))
     with paceline.connect(job) as worker:
-        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
+        optimizer = pt.Optimizer(
+            torch.optim.SGD(model.parameters(), lr=1), model, worker, start="best.pt"
+        )
         for _ in optimizer.steps(paceline.Pass("first", 4, 2, fingerprint="data")):
             model(torch.ones(1)).sum().backward()
             optimizer.step()

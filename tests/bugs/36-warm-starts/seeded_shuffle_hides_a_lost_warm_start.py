@@ -1,10 +1,9 @@
-"""A fully seeded script's warm start through `.data` is lost in silence if it shuffles its data
-with NumPy between convert() and Optimizer, and a trial run had less data.
+"""A fully seeded script's warm start through `.data` must not be lost in silence if it shuffles its
+data with NumPy between convert() and Optimizer, and a trial run had less data.
 
-With --control it does not shuffle, and is refused.
+With --control it does not shuffle.
 Kind: lost data
-Promise: docs/pytorch.md: such a write is refused unless "the script draws with no seed".
-Cause: written._inputs takes any draw from NumPy or `random` for an initializer's (de8af317).
+Promise: docs/pytorch.md: a write after convert() needs start=
 """
 
 import numpy as np
@@ -16,7 +15,7 @@ import paceline.torch as pt
 import verdict
 
 
-def launch(job, value, examples):
+def launch(job, value, examples, start):
     torch.manual_seed(0)
     np.random.seed(0)
     model = pt.convert(torch.nn.Linear(1, 1, bias=False))
@@ -24,14 +23,14 @@ def launch(job, value, examples):
     if not verdict.CONTROL:
         np.random.permutation(examples)
     with paceline.connect(job) as worker:
-        pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker)
+        pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker, start=start)
         return model.weight.item()
 
 
 def main(job, *_):
-    launch(job, 1.0, 100)
+    launch(job, 1.0, 100, "trial")
     try:
-        weight = launch(job, 7.0, 1000)
+        weight = launch(job, 7.0, 1000, "")
     except paceline.InvalidArgument as error:
         print("refused:", error)
         return False

@@ -1,11 +1,9 @@
-"""torch.jit.script fails for a fresh model that has loaded a trainer's checkpoint. Not every
-PyTorch has TorchScript, so any attribute that the load leaves counts too.
+"""TorchScript must take a fresh model that has loaded a trainer's checkpoint. It casts the numbers
+in a module's attributes to int64, and the adapter notes each load there.
 
 With --control it loads the checkpoint as a plain dict.
 Kind: needless error
 Promise: a script that worked on 0.8.0 goes on working.
-Cause: early_loads leaves the start's session, which is 2**63 or more, in module attributes
-  (_paceline_start, _paceline_early_loads), and TorchScript casts those to int64 (d09acfb5).
 """
 
 import torch
@@ -26,12 +24,8 @@ def main(job, folder, control):
         torch.save(model.state_dict(), folder / "model.pt")
     state = torch.load(folder / "model.pt")
     fresh.load_state_dict(dict(state) if control else state)
-    if left := vars(fresh).keys() - vars(torch.nn.Linear(1, 1)).keys():
-        print("the load has left", left)
-        return True
     try:
-        if hasattr(torch.jit, "script"):
-            torch.jit.script(fresh)
+        torch.jit._script.script(fresh)  # Newer releases have it under this name only.
     except RuntimeError as error:
         print(repr(error))
         return True

@@ -51,13 +51,15 @@ def train(job, rank, losses):
         lr=0.01,
     )
     with paceline.connect(job) as worker:
-        optimizer = pt.Optimizer(sgd, model, worker, rank=rank, preview=not verdict.CONTROL)
+        optimizer = pt.Optimizer(
+            sgd, model, worker, rank=rank, workers=WORKERS, preview=not verdict.CONTROL
+        )
         for index in optimizer.steps(range(len(losses))):
             ids = torch.randint(IDS, (512, FIELDS)) + torch.arange(FIELDS) * IDS
             loss = torch.nn.functional.huber_loss(
                 model(ids), truth[ids].sum(1) + torch.randn(512) / 2, delta=10
             )
-            loss.backward()
+            optimizer.backward(loss, len(ids))
             time.sleep(0.02)
             optimizer.step()
             if rank == 0:

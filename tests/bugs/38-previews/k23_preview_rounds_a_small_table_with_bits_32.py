@@ -32,13 +32,14 @@ def train(job, rank, worst):
             model,
             worker,
             rank=rank,
+            workers=2,
             bits=32,
             preview=not verdict.CONTROL,
         )
         for _ in optimizer.steps(range(100)):
             error = model(torch.zeros(70_000)) - 12345
             worst[rank] = max(worst[rank], abs(error.item()))
-            error.square().backward()
+            optimizer.backward(error.square(), 1)
             time.sleep(0.02)
             optimizer.step()
 

@@ -41,6 +41,7 @@ def train(job, rank, worst):
             model,
             worker,
             rank=rank,
+            workers=WORKERS,
             clip_norm=1,
             preview=not verdict.CONTROL,
         )
@@ -51,7 +52,7 @@ def train(job, rank, worst):
             loss = (model(x)[:, 0] - y).square().mean()
             if index > 80 and not is_outlier:
                 worst[rank] = max(worst[rank], loss.item())
-            loss.backward()
+            optimizer.backward(loss, len(x))
             time.sleep(0.03)
             optimizer.step()
 

@@ -1,12 +1,10 @@
-"""`predict = torch.compile(model.forward)` on an attached model serves the weights of the attach
-for ever, with no error. The control compiles the model.
+"""`predict = torch.compile(model.forward)` on an attached model must not serve the weights of the
+attach for ever. It is refused, also once it has been compiled, and in snapshot() it has the newest.
 
-Promise: docs/serving.md: "`model.forward(x)` is a call too"
-Cause: forward is wrapped with Calls._call_part, which lets anything pass while it is compiled. The
-hook that refuses a compiled GraphModule is not run by forward.
+The control compiles the model.
+Promise: docs/serving.md: a served model has weights only in a call or a snapshot
 Kind: wrong answer, in silence
 """
-# Open: wrong answer.
 
 import torch
 from torch import nn
@@ -21,14 +19,21 @@ def main(job, _, control):
     model, served, x = nn.Sequential(nn.Linear(1, 1)), nn.Sequential(nn.Linear(1, 1)), torch.ones(1)
     with paceline.connect(job) as worker:
         optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker)
-        pt.attach(served, job)
+        reader = pt.attach(served, job)
         predict = torch.compile(served if control else served.forward, backend="eager")
-        predict(x)
+        with reader.snapshot():
+            predict(x)
         for _ in optimizer.steps([0]):
             model(x).backward()
             optimizer.step()
         due = model(x).item()
-    print("the job:", due, "the server:", got := predict(x).item())
+    try:
+        got = predict(x).item()
+    except Exception as error:  # The compiler wraps it in one of its own.
+        verdict.need("snapshot()" in str(error) and not control, str(error))
+        with reader.snapshot():
+            got = predict(x).item()
+    print("the job:", due, "the server:", got)
     return got != due
 
 

@@ -1,12 +1,10 @@
-"""An evaluator attaches a model, and now and then takes copy.deepcopy(model) or torch.save(model)
-to score or keep. Every copy has the weights of the first, however far the job has trained.
+"""An evaluator attaches a model, and now and then takes copy.deepcopy(model) in snapshot(), to
+score or keep. Each copy must have the newest weights, and not those of the first.
 
-state_dict() at the same place, which the control takes, has the newest.
+The control takes state_dict() at the same place.
 Kind: wrong answer (stale)
 Needs: plain use
 Promise: docs/serving.md#pytorch-models (attach: the servers' newest version)
-Cause: torch/serving/scoring.py:Scorer._before_copy goes through reading(), which keeps its pin
-  until the model itself is next called. Calls of a copy do not count.
 """
 
 import copy
@@ -28,12 +26,13 @@ def main(job, _, control):
     trained, live, seen, ids = pt.convert(made()), made(), [], torch.tensor([0])
     with paceline.connect(job) as worker:
         optimizer = pt.Optimizer(torch.optim.SGD(trained.parameters(), lr=1), trained, worker)
-        pt.attach(live, job)
+        reader = pt.attach(live, job)
         for _ in range(3):
             for batch in optimizer.steps([ids]):
                 (-trained(batch)).sum().backward()
                 optimizer.step()
-            copied = made() if control else copy.deepcopy(live)
+            with reader.snapshot():
+                copied = made() if control else copy.deepcopy(live)
             if control:
                 copied.load_state_dict(live.state_dict())
             seen.append(copied(ids).item())

@@ -1,15 +1,12 @@
 """A served model has `model.forward = torch.compile(model.forward, fullgraph=True)`, and a part of
-the script's own class. It is compiled anew after each attach, and after the ninth every call fails
-with FailOnRecompileLimitHit. 0.8.0 compiles it once.
+the script's own class. It must not be compiled anew after each attach, since after the ninth every
+call would fail with FailOnRecompileLimitHit.
 
 With --after the forward is assigned after a first attach. The control attaches once.
 Kind: needless error
 Needs: plain use
 Promise: a program that follows 0.8.0's manual keeps working
-Cause: the compiled code is guarded by the id of the part's stand-in for forward, and each attach
-  makes a new _Around.
 """
-# Open: needless error.
 # Variants: --after
 
 import sys

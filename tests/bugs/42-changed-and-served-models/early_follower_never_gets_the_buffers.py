@@ -65,7 +65,8 @@ def main(job, folder, control):
     forks.finish(trainer)
     server.refresh()
     got, wanted = model(IDS, PRICES).detach(), torch.load(folder / "scores")
-    print("trained:", wanted, "\nserved: ", got, "with usual_price", model.usual_price)
+    with server.snapshot():
+        print("trained:", wanted, "\nserved: ", got, "with usual_price", model.usual_price)
     return not torch.allclose(got, wanted, atol=1e-4)
 
 

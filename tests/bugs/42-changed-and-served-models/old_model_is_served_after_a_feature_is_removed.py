@@ -12,6 +12,7 @@ Cause: python/paceline/torch/model/fit.py:compare counts a name as missing only 
 """
 
 import subprocess
+import uuid
 
 import torch
 from torch import nn
@@ -47,7 +48,7 @@ def main(job, folder, control):
     torch.manual_seed(0)
     for model in Model("user", "city"), Model("user"):
         with paceline.connect(job) as worker:
-            optimizer = wrap(model, worker, strict=False)
+            optimizer = wrap(model, worker, strict=False, run=uuid.uuid4().hex)
             for _ in optimizer.steps(range(60)):
                 loss_of(model).backward()
                 optimizer.step()
@@ -61,7 +62,7 @@ def main(job, folder, control):
         "load": lambda it: pt.load(it, folder / "export"),
         "attach": lambda it: pt.attach(it, job),
         "follow": lambda it: pt.follow(it, job),
-        "Optimizer": lambda it: wrap(it, paceline.connect(job)),
+        "Optimizer": lambda it: wrap(it, paceline.connect(job), run=uuid.uuid4().hex),
     }
     broken = False
     for name, use in uses.items():

@@ -10,6 +10,8 @@ Cause: python/paceline/torch/model/expiry.py:Expiry.keep_alive saves only the pr
   padding rows, and layout.py:Layout.growing_atoms writes none for a table that the job still has.
 """
 
+import uuid
+
 import torch
 
 import paceline
@@ -24,7 +26,11 @@ def script(job, features, used):
     model = pt.EmbeddingCollection(dict.fromkeys(features, 4), padding_idx=0, expire_after=20)
     with paceline.connect(job) as worker:
         optimizer = pt.Optimizer(
-            torch.optim.SGD(model.parameters(), lr=0.1), model, worker, strict=False
+            torch.optim.SGD(model.parameters(), lr=0.1),
+            model,
+            worker,
+            strict=False,
+            run=uuid.uuid4().hex,
         )
         for batch in optimizer.steps([dict.fromkeys(used, ids)] * 200):
             sum(model(batch).values()).square().mean().backward()

@@ -13,6 +13,8 @@ Cause: python/paceline/torch/model/layout.py:growing_atoms strikes a removed tab
   that has grown and has expire_after get zeros, and not the module's rows.
 """
 
+import uuid
+
 import torch
 from torch import nn
 
@@ -33,7 +35,7 @@ def train(job, size):
     model = make(size)
     with paceline.connect(job) as worker:
         sgd = torch.optim.SGD(model.parameters(), lr=0.1)
-        optimizer = pt.Optimizer(sgd, model, worker, strict=False)
+        optimizer = pt.Optimizer(sgd, model, worker, strict=False, run=uuid.uuid4().hex)
         for ids in optimizer.steps([torch.arange(200)]):
             model.top(model.ad(ids % size) if size else torch.ones(2)).mean().backward()
             optimizer.step()

@@ -14,6 +14,8 @@ Cause: python/paceline/torch/model/layout.py:_new_entries goes by the latest des
   holds, and are kept.
 """
 
+import uuid
+
 import torch
 from torch import nn
 
@@ -39,7 +41,7 @@ def launch(job, heads, steps, edits=False):
     model = nn.ModuleDict({name: Head() for name in heads})
     with paceline.connect(job) as worker:
         sgd = torch.optim.SGD(model.parameters(), lr=0.1)
-        optimizer = pt.Optimizer(sgd, model, worker, strict=False)
+        optimizer = pt.Optimizer(sgd, model, worker, strict=False, run=uuid.uuid4().hex)
         if edits:
             with optimizer.editing("calibration"):
                 model.buy.scale.fill_(2)

@@ -1,17 +1,12 @@
-"""A copy of an attached model mixes two versions, if it comes to a part before the model, and an
-earlier copy of the model was made since the last call. With --threads, two threads copy the model.
+"""A copy of an attached model must not mix two versions, also if it comes to a part before the
+model and an earlier copy was made since the last call. With --threads, two threads copy the model.
 
-As in torch.save({"tower": model.user, "model": model}) or deepcopy of a wrapper that does so. The
-part has the first copy's weights and the rest the newest: a model that the job never had. The
-control makes no earlier copy.
+As in torch.save({"tower": model.user, "model": model}). A copy is refused outside snapshot(), and
+in it has one version. The control makes no earlier copy.
 Kind: wrong answer
 Needs: plain use
-Promise: docs/serving.md#pytorch-models ("a read of a table or a copy of a part, outside any call,
-  holds its version for all copies until the next call or refresh()")
-Cause: torch/serving/scoring.py:Scorer._before_copy takes a new pin whenever _is_pin_of_copy is set.
-  That stays set when a later copy reads a part under the old pin, and while a copy is under way.
+Promise: docs/serving.md: a served model has weights only in a call or a snapshot
 """
-# Open: wrong answer.
 # Variants: --threads
 
 import copy
@@ -53,7 +48,15 @@ def main(job, _, control):
     trained, live, ids = pt.convert(Towers()), Towers(), torch.tensor([0])
     with paceline.connect(job) as worker:
         optimizer = pt.Optimizer(torch.optim.SGD(trained.parameters(), lr=1), trained, worker)
-        pt.attach(live, job)
+        reader = pt.attach(live, job)
+
+        def copy_of(thing):
+            try:
+                return copy.deepcopy(thing)
+            except paceline.Error as error:
+                verdict.need("snapshot()" in str(error), str(error))
+            with reader.snapshot():
+                return copy.deepcopy(thing)
 
         def train():
             for batch in optimizer.steps([ids]):
@@ -62,19 +65,19 @@ def main(job, _, control):
 
         def other_copy():
             train()
-            thread = threading.Thread(target=copy.deepcopy, args=[live])
+            thread = threading.Thread(target=copy_of, args=[live])
             thread.start()
             thread.join(5)
 
         train()
         if "--threads" in sys.argv:
             Slow.meanwhile = train if control else other_copy
-            copied = copy.deepcopy(live)
+            copied = copy_of(live)
         else:
             if not control:
-                copy.deepcopy(live)
+                copy_of(live)
             train()
-            copied = copy.deepcopy({"tower": live.user, "model": live})["model"]
+            copied = copy_of({"tower": live.user, "model": live})["model"]
     user, item = copied.user(ids).item(), copied.item(ids).item()
     print(f"the copy's towers have had {user} and {item} steps")
     return user != item

@@ -1,12 +1,10 @@
-"""A served model's predict() hands the model to a function, which reads a parameter. It stays at
-the version of the last call, with no error.
+"""A served model's predict() hands the model to a function, which reads a parameter. It must not
+stay at the version of the last call. It is refused, and in snapshot() it has the newest.
 
 The control calls model(x).
-Promise: docs/serving.md: a served model is kept fresh
-Cause: only a method that names a weight, layer or property begins at the newest version.
+Promise: docs/serving.md: a served model has weights only in a call or a snapshot
 Kind: wrong answer
 """
-# Open: to move on in every method would fail a collate method in a DataLoader's processes.
 
 import torch
 from torch import nn
@@ -37,11 +35,16 @@ def main(job, scratch, control):
     model, served, x = Model(), Model(), torch.ones(1)
     with paceline.connect(job) as worker:
         optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker)
-        pt.attach(served, job)
+        reader = pt.attach(served, job)
         for _ in optimizer.steps([0]):
             (-model(x).sum()).backward()
             optimizer.step()
-    got = (served(x) if control else served.predict(x)).item()
+    try:
+        got = (served(x) if control else served.predict(x)).item()
+    except paceline.Error as error:
+        verdict.need("snapshot()" in str(error) and not control, str(error))
+        with reader.snapshot():
+            got = served.predict(x).item()
     print("the job: 2.0; the server:", got)
     return got != 2
 

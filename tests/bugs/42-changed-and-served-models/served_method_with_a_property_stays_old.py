@@ -1,9 +1,9 @@
 """A served model's predict() gets its weights through a property, such as a temperature or a
-normalised weight. It stays at the old version, with no error. --attach does the same with attach.
+normalised weight. It must not stay at the old version. It is refused, and in snapshot() it has the
+newest. --attach does the same with attach.
 
 The control calls model(x).
-Promise: docs/serving.md: "Another method of yours begins at the newest version"
-Cause: _methods_with_weights() sees only functions that name a weight themselves.
+Promise: docs/serving.md: a served model has weights only in a call or a snapshot
 Kind: wrong answer
 """
 # Variants: --attach
@@ -54,7 +54,12 @@ def main(job, scratch, control):
     if not attaches:
         verdict.wait_until(lambda: reader.staleness < time.monotonic() - saved_at - 0.1, "fresh")
     method = served.predict
-    got = (served(x) if control else method(x)).item()
+    try:
+        got = (served(x) if control else method(x)).item()
+    except paceline.Error as error:
+        verdict.need("snapshot()" in str(error) and not control, str(error))
+        with reader.snapshot():
+            got = method(x).item()
     print(f"the old version gives {before}, the new one {after}, and the server {got}")
     return got != after
 

@@ -12,6 +12,8 @@ Cause: python/paceline/torch/serving/watch.py:require_same_model merges `tables 
   misses a name that moves from one to the other. The server goes on reading the entry's old record.
 """
 
+import uuid
+
 import torch
 from torch import nn
 
@@ -36,7 +38,7 @@ def train(job, buffers):
     model = Model()
     with paceline.connect(job) as worker:
         sgd = torch.optim.SGD(model.parameters(), lr=0.02)
-        optimizer = pt.Optimizer(sgd, model, worker, buffers=buffers)
+        optimizer = pt.Optimizer(sgd, model, worker, buffers=buffers, run=uuid.uuid4().hex)
         for x in optimizer.steps([X] * 30):
             (model(x) - x[:, 0]).square().mean().backward()
             if buffers:
@@ -58,7 +60,9 @@ def main(job, _, control):
         except ValueError as error:
             print(how.__name__, "refused:", error)
             continue
-        print(how.__name__, "has the level", model.level.item(), "for 5, and is off by", off)
+        print(
+            how.__name__, "has the level", model.state_dict()["level"], "for 5, and is off by", off
+        )
         is_wrong |= off > 1e-3
     return is_wrong
 

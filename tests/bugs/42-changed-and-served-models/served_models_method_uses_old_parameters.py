@@ -1,13 +1,9 @@
-"""A server calls model.forward(x) or a method such as model.predict(x) on a followed model. Its
-layers are loaded as they are called, but a parameter that the method uses before those is still
-that of the request before, however old. So one answer mixes two versions, with no error and a small
-`staleness`. A method that calls no layer stays at the first version for good. --attach does the
-same with attach.
+"""A server calls model.forward(x), or with --method model.predict(x), on a followed model. A
+parameter that the method uses must not be that of the request before. The call is refused, and in
+snapshot() it has the newest version. --attach does the same with attach.
 
 The control calls model(x).
-Promise: docs/serving.md: "Every call of the model sees one whole version", and a part that is used
-by itself "gets the newest" or is refused. A trainer's model is right here.
-Cause: Calls.watch() wraps only _call_impl, and nothing guards a served model's dense parameters.
+Promise: docs/serving.md: a served model has weights only in a call or a snapshot
 Kind: wrong answer
 """
 # Variants: --attach --method
@@ -51,7 +47,12 @@ def main(job, scratch, control):
     if not attaches:
         verdict.wait_until(lambda: reader.staleness < time.monotonic() - saved_at - 0.1, "fresh")
     method = served.predict if "--method" in sys.argv else served.forward
-    got = (served(x) if control else method(x)).item()
+    try:
+        got = (served(x) if control else method(x)).item()
+    except paceline.Error as error:
+        verdict.need("snapshot()" in str(error) and not control, str(error))
+        with reader.snapshot():
+            got = method(x).item()
     print(f"the old version gives {before}, the new one {after}, and the server {got}")
     return got != after
 

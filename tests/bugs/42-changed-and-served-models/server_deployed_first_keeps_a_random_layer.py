@@ -12,6 +12,8 @@ Cause: python/paceline/torch/serving/watch.py:Watch leaves the missing tables ou
   for good, and without `strict`, require_same_model looks only at that inventory.
 """
 
+import uuid
+
 import torch
 from torch import nn
 
@@ -42,7 +44,9 @@ def new_model():
 def train(job, model, label, **options):
     with paceline.connect(job) as worker:
         adagrad = torch.optim.Adagrad(model.parameters(), lr=0.3)
-        optimizer = pt.Optimizer(adagrad, pt.convert(model), worker, **options)
+        optimizer = pt.Optimizer(
+            adagrad, pt.convert(model), worker, run=uuid.uuid4().hex, **options
+        )
         for ids in optimizer.steps([IDS] * 100):
             (model(ids) - label).square().mean().backward()
             optimizer.step()

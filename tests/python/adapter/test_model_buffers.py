@@ -249,7 +249,7 @@ MERGES = {"seen": "sum", "level": "mean"}
 
 
 def count(model, optimizer, values, steps=2):
-    for _ in optimizer.steps(range(steps)):
+    for _ in optimizer.steps(range(steps), resumes_itself=True):
         optimizer.backward(model(values).mean(), len(values))
         optimizer.step()
 
@@ -261,7 +261,7 @@ def test_the_job_keeps_the_sum_or_the_mean_of_the_workers_buffers(up):
 
     def work(rank, values):
         with cluster.connect(str(rank)) as worker:
-            model, optimizer = wrap(worker, Counting(), buffers=MERGES, rank=rank)
+            model, optimizer = wrap(worker, Counting(), buffers=MERGES, rank=rank, workers=2)
             count(model, optimizer, values)
             return model.seen.tolist(), model.level.item(), model.own.item()
 
@@ -319,7 +319,7 @@ def test_workers_together_cannot_round_a_sum(up, tmp_path, first, sizes, last):
         with cluster.connect(str(rank)) as worker:
             model = Counting()
             model.seen[0] = first
-            model, optimizer = wrap(worker, model, buffers=MERGES, rank=rank)
+            model, optimizer = wrap(worker, model, buffers=MERGES, rank=rank, workers=len(sizes))
             with pytest.raises(ValueError, match=r"would be rounded.*float32"):
                 count(model, optimizer, torch.ones(sizes[rank], 1))
 
@@ -361,7 +361,7 @@ def test_a_pause_amid_a_step_loses_no_part_of_a_sum(job):
     paceline.set_mode("async", job)
     with paceline.connect(job) as first, paceline.connect(job) as second:
         (model, optimizer), other = (wrap(it, Counting(), buffers=MERGES) for it in (first, second))
-        for _ in optimizer.steps(range(2), accumulate=2):
+        for _ in optimizer.steps(range(2), accumulate=2, resumes_itself=True):
             optimizer.backward(model(torch.ones(1, 1)).sum(), 1)
             with optimizer.paused():
                 count(*other, torch.ones(5, 1), steps=int(model.own == 1))

@@ -1,6 +1,7 @@
 """A job remembers what earlier models have left in it, and its servers notice every change."""
 
 import json
+import uuid
 
 import pytest
 import torch
@@ -15,7 +16,9 @@ from paceline._kept import Kept
 
 def launch(job, model, strict=False, **options):
     with paceline.connect(job) as worker:
-        optimizer = pt.Optimizer(sgd(model), model, worker, strict=strict, **options)
+        optimizer = pt.Optimizer(
+            sgd(model), model, worker, strict=strict, run=uuid.uuid4().hex, **options
+        )
         for _ in optimizer.steps([0]):
             top = next(it for name, it in model.named_modules() if name.endswith("top"))
             (0 * top.bias.sum()).backward()

@@ -1,4 +1,4 @@
-"""A model does not go on with what a barrier or a drop has outdated."""
+"""A model that others have overtaken mixes no versions, and does not outlive a drop."""
 
 import pytest
 import torch
@@ -18,31 +18,23 @@ class Counter:
         self.optimizer = pt.Optimizer(sgd(self.model, lr=1), self.model, worker, **undamped)
 
     def train(self, steps):
-        for _ in self.optimizer.steps(range(steps)):
-            (-self.model(torch.tensor([0])).sum()).backward()
+        for _ in self.optimizer.steps(range(steps), resumes_itself=True):
+            self.optimizer.backward(-self.model(torch.tensor([0])).sum(), 1)
             self.optimizer.step()
 
     def saved(self):
         return self.model.state_dict()["0.weight"][0].item()
 
 
-def test_a_barrier_after_own_batches_brings_the_others_later_steps(job, worker):
+def test_after_a_barrier_the_model_stands_at_one_version_until_it_is_refreshed(job, worker):
     paceline.set_mode("async", job)
     (first := Counter(worker)).train(2)
     with paceline.connect(job) as other:
         Counter(other).train(3)
     assert first.saved() == 2
     worker.barrier("end", 1)
-    assert first.saved() == 5
-
-
-def test_after_a_barrier_one_table_does_not_move_the_model(job, worker):
-    paceline.set_mode("async", job)
-    (first := Counter(worker)).train(2)
-    with paceline.connect(job) as other:
-        Counter(other).train(3)
-    worker.barrier("end", 1)
-    assert first.model[0].weight.sum().item() == 2
+    assert first.model[0].weight.sum().item() == first.saved() == 2
+    first.optimizer.refresh()
     assert first.saved() == 5
 
 
@@ -52,8 +44,8 @@ def test_a_barrier_does_not_mix_loaded_weights_with_newer_ones(job, worker):
     def trained(worker):
         model = nn.Linear(1, 1)
         optimizer = pt.Optimizer(sgd(model, lr=1), model, worker)
-        for _ in optimizer.steps(range(2)):
-            model(torch.ones(1)).sum().backward()
+        for _ in optimizer.steps(range(2), resumes_itself=True):
+            optimizer.backward(model(torch.ones(1)).sum(), 1)
             optimizer.step()
         return model, optimizer
 

@@ -140,7 +140,7 @@ def deepen(worker):
 
 @pytest.mark.parametrize("change", [widen, rehash, deepen])
 def test_a_follower_keeps_its_last_good_version(job, change, caplog):
-    with paceline.connect(job) as worker:
+    with paceline.connect(job, "first") as worker:
         trained(worker, model := make())
         expected = model(IDS)
     pt.attach(attached := make(), job)

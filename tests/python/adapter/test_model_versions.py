@@ -210,12 +210,12 @@ def test_the_best_weights_are_scored_and_saved_but_never_taken_for_the_jobs(
 
 def test_a_load_in_an_edit_overwrites_what_others_have_trained_since(job):
     paceline.set_mode("async", job)
-    with paceline.connect(job) as first:
+    with paceline.connect(job, "a") as first:
         model, optimizer = wrap(first, **EDITS)
         train(model, optimizer)
         best = model.state_dict()
-        with paceline.connect(job) as second:
-            train(*wrap(second, run=EDITS["run"]))
+        with paceline.connect(job, "b") as second:
+            train(*wrap(second, **EDITS))
         with optimizer.editing("best"):
             model.load_state_dict(best)
     pt.attach(served := tower(), job)
@@ -266,9 +266,9 @@ def test_a_preview_never_leaves_its_step(up, monkeypatch, is_changed):
     def work(rank):
         with cluster.connect(str(rank)) as worker:
             model, optimizer = wrap(
-                worker, nn.Linear(400, 400), lr=1e-3, rank=rank, preview=True, bits=16
+                worker, nn.Linear(400, 400), lr=1e-3, workers=3, preview=True, bits=16
             )
-            for _ in optimizer.steps(range(10**6)):
+            for _ in optimizer.steps(range(10**6), resumes_itself=True):
                 loss = model(torch.ones(400)).square().mean()
                 if rank == 0 and last.read.previewed and is_rounded(model.weight.detach()):
                     assert not is_rounded(model.state_dict()["weight"])

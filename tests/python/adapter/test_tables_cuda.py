@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 import torch
-from tables_support import Table, assert_alike, editing, in_threads, loop, sgd
+from tables_support import Table, assert_alike, backward, editing, in_threads, loop, sgd
 from torch import nn
 from torch.testing import assert_close
 
@@ -33,7 +33,7 @@ class Model(nn.Module):
 def train(model, optimizer, batches=BATCHES, before_step=lambda: None):
     for ids in loop(optimizer, batches):
         optimizer.zero_grad()
-        model(ids.cuda()).square().mean().backward()
+        backward(optimizer, model(ids.cuda()).square().mean(), len(ids))
         before_step()
         optimizer.step()
     return model.eval()(BATCHES[0].cuda())
@@ -68,7 +68,7 @@ def test_two_workers_clip_their_mean_gradient():
     def work(job, rank):
         with paceline.connect(job) as worker:
             optimizer = pt.Optimizer(
-                sgd(models[rank]), models[rank], worker, clip_norm=0.1, rank=rank
+                sgd(models[rank]), models[rank], worker, clip_norm=0.1, rank=rank, workers=2
             )
             train(models[rank], optimizer, BATCHES.chunk(2, 1)[rank])
 

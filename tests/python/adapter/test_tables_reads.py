@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import pytest
 import torch
-from tables_support import assert_alike, loop, sgd
+from tables_support import EDITS, assert_alike, loop, sgd
 from torch import nn
 
 import paceline
@@ -134,12 +134,7 @@ def test_rows_that_are_kept_for_a_later_batch_are_refused(worker, is_from_a_batc
         optimizer.skip()
 
 
-def test_a_parameter_in_no_group_is_read_only_after_an_edit(job, monkeypatch):
-    def launch(worker):
-        model = nn.Sequential(nn.Linear(1, 1, bias=False), nn.Linear(1, 1))
-        model.register_buffer("day", torch.tensor(0))
-        return model, pt.Optimizer(sgd(model[1]), model, worker)
-
+def test_a_parameter_in_no_group_is_read_only_after_an_edit(worker, monkeypatch):
     tables, read = [], paceline.Step.read
     monkeypatch.setattr(
         paceline.Step,
@@ -149,17 +144,16 @@ def test_a_parameter_in_no_group_is_read_only_after_an_edit(job, monkeypatch):
             read(step, it, **options),
         )[1],
     )
-    paceline.set_mode("async", job)
-    with paceline.connect(job) as first, paceline.connect(job) as second:
-        (model, optimizer), (other, editor), seen = launch(first), launch(second), []
-        for step in optimizer.steps(range(6)):
+    model, seen = nn.Sequential(nn.Linear(1, 1, bias=False), nn.Linear(1, 1)), []
+    model.register_buffer("day", torch.tensor(0))
+    optimizer = pt.Optimizer(sgd(model[1]), model, worker, **EDITS)
+    for day in range(2):
+        for _ in optimizer.steps(range(3)):
             model(torch.ones(1)).sum().backward()
             seen.append((model[0].weight.item() == 7, model.day.item()))
             optimizer.step()
-            if step == 2:
-                optimizer.ticket.wait()
-                with editor.editing(repeatable=True):
-                    other[0].weight.data.fill_(7)
-                    other.day += 1
+        with optimizer.editing(f"day {day}"):
+            model[0].weight.data.fill_(7)
+            model.day += 1
     assert seen == [(False, 0)] * 3 + [(True, 1)] * 3
     assert tables.count("0.weight") == 2

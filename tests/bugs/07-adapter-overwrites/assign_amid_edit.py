@@ -1,4 +1,4 @@
-"""A worker clamps a weight from 100 to 5 in editing(repeatable=True). Before its block ends,
+"""A worker clamps a weight from 100 to 5 in editing(). Before its block ends,
 another assigns 0 to that weight, and a step adds 1. The weight falls below -90. It must hold
 about 1, or 6 if the edit counts as the later one.
 """
@@ -21,8 +21,10 @@ def main(control):
     ):
         model = torch.nn.Linear(1, 1)
         torch.nn.init.constant_(model.bias, 100)
-        optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1.0), model, editor)
-        with contextlib.suppress(paceline.InvalidArgument), optimizer.editing(repeatable=True):
+        optimizer = pt.Optimizer(
+            torch.optim.SGD(model.parameters(), lr=1.0), model, editor, run="day"
+        )
+        with contextlib.suppress(paceline.InvalidArgument), optimizer.editing("clamp"):
             model.bias.data.clamp_(-5, 5)
             if not control:
                 other.assign({"bias": [0]})
