@@ -1,3 +1,5 @@
+Closed: see [served weights](../weights-without-patched-kernels.md).
+
 # A served model's compiled `forward` stays old
 
 **Open.** Found by an independent test of the fixes. `torch.compile(model.forward)` serves the weights of the `attach` for good. 0.8.0 does so too.

@@ -1,3 +1,5 @@
+Closed: see [served weights](../weights-without-patched-kernels.md).
+
 # Each `attach` compiles the model again
 
 **Open.** Found by an independent test of the fixes. A served model has `model.forward = torch.compile(model.forward, fullgraph=True)`. After the ninth `attach`, PyTorch's limit of compilations makes every call fail. 0.8.0 compiled it once.

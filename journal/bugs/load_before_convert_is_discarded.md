@@ -1,3 +1,5 @@
+Closed: see [the start is final](../the-start-is-final.md).
+
 # A load before `convert` is discarded
 
 **Open.** Found by its authors, as what [a fix](k2_warm_start_through_data_is_discarded.md) had left. With no `start=`, weights that are loaded or copied in before `convert` give way to a trial run's. So do those of a dense model that is never converted.

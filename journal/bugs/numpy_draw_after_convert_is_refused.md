@@ -1,3 +1,5 @@
+Closed: see [the start is final](../the-start-is-final.md).
+
 # An unseeded draw from NumPy after `convert` is refused
 
 **Open.** Found by an independent test of this release's fixes. If PyTorch is seeded, such a draw looks like [a copy of other weights](k2_warm_start_through_data_is_discarded.md).

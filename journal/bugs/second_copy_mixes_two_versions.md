@@ -1,3 +1,5 @@
+Closed: see [served weights](../weights-without-patched-kernels.md).
+
 # A second copy mixes two versions
 
 **Open.** Found by an independent test of the fixes. `torch.save({"tower": model.user, "model": model})` of an attached model has an old tower and the newest rest, if an earlier copy was made since the last call. Two threads that copy at once can do the same.

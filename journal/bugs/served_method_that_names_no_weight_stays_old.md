@@ -1,3 +1,5 @@
+Closed: see [served weights](../weights-without-patched-kernels.md).
+
 # A served method that names no weight stays old
 
 **Open.** It was found by reading [the fix to served methods](served_models_method_uses_old_parameters.md). Release 0.8.0 has it too.
