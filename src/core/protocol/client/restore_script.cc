@@ -32,7 +32,10 @@ pb::WorkerRecord PositionOf(const pb::WorkerRecord& worker) {
 // process may still be in its loop: its job may be rolled back to a checkpoint of this one's too.
 void EndMemberships(pb::LedgerState& saved, bool is_rollback) {
   std::map<std::string_view, pb::PassRecord*> passes;
-  for (pb::PassRecord& pass : *saved.mutable_passes()) passes[pass.name()] = &pass;
+  for (pb::PassRecord& pass : *saved.mutable_passes()) {
+    passes[pass.name()] = &pass;
+    pass.clear_permits();  // It may go to the archive, and not through the ledger.
+  }
   google::protobuf::RepeatedPtrField<pb::WorkerRecord> resumable;
   for (pb::WorkerRecord& worker : *saved.mutable_workers()) {
     if (const auto pass = passes.find(worker.pass()); pass != passes.end()) {
