@@ -204,7 +204,7 @@ def test_a_paused_model_has_pytorchs_average_and_then_its_weights_again(job, wor
 
 def test_the_average_reaches_the_jobs_weights_only_if_it_is_loaded_after_the_block(job, worker):
     model = pt.convert(Net())
-    optimizer = pt.Optimizer(sgd(model), model, worker, average=DECAY)
+    optimizer = pt.Optimizer(sgd(model), model, worker, average=DECAY, run="day", resume=False)
     train(model, optimizer)
     weights = copy.deepcopy(model.state_dict())
 

@@ -142,7 +142,7 @@ def test_a_preview_does_not_leave_its_step(up, monkeypatch, way):
     cluster, model = up(), torch.nn.Linear(1, 1, bias=False)
     with cluster.connect("w") as worker:
         optimizer = pt.Optimizer(
-            torch.optim.SGD(model.parameters(), 1), model, worker, preview=True
+            torch.optim.SGD(model.parameters(), 1), model, worker, preview=True, run="day"
         )
         for batch in optimizer.steps([torch.ones(1)] * 2):
             loss = model(batch)
@@ -155,9 +155,11 @@ def test_a_preview_does_not_leave_its_step(up, monkeypatch, way):
                         make_twin(model)
                 assert model.weight.item() > 90
             elif way == "editing":
-                with optimizer.editing(repeatable=True), torch.no_grad():
-                    model.weight.mul_(0.5)
-                    assert model.weight.item() < 10
+                with (
+                    pytest.raises(paceline.InvalidArgument, match="loop"),
+                    optimizer.editing("half"),
+                ):
+                    model.weight.data.mul_(0.5)
                 assert model.state_dict()["weight"].item() < 10
             elif way == "paused":
                 with optimizer.paused():

@@ -136,7 +136,8 @@ def test_a_wrapped_optimizer_follows_its_schedule_as_in_one_process(worker):
     def script(model, optimizer):
         schedule = torch.optim.lr_scheduler.OneCycleLR(optimizer, 0.01, total_steps=36)
         random = torch.Generator().manual_seed(0)
-        for _ in loop(optimizer, range(35)):
+        is_ours = isinstance(optimizer, pt.Optimizer)
+        for _ in optimizer.steps(range(35), scheduler=schedule) if is_ours else range(35):
             x, y = torch.randn(64, 18, generator=random).split([12, 6], dim=1)
             optimizer.zero_grad()
             (model(x) - y).square().sum().backward()

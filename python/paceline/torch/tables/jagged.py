@@ -30,18 +30,24 @@ def as_bags(ids: Any, weights: Any) -> tuple[Tensor, Tensor, Tensor | None]:
 
 
 def has_plain_forward(module: nn.Module) -> bool:
-    return type(module).forward in (nn.Embedding.forward, nn.EmbeddingBag.forward)
+    is_embedding = isinstance(module, nn.Embedding | nn.EmbeddingBag)
+    return is_embedding and type(module).forward in (nn.Embedding.forward, nn.EmbeddingBag.forward)
 
 
-def forward(module: Any, method: Callable[..., Tensor], *args: Any, **kwargs: Any) -> Tensor:
+def forward(
+    module: Any,
+    method: Callable[..., Tensor],
+    input: Any,
+    offsets: Any = None,
+    per_sample_weights: Any = None,
+) -> Tensor:
     """Of an nn.Embedding or nn.EmbeddingBag, whose own `method` takes all other ids."""
-    given = dict(zip(("input", "offsets", "per_sample_weights"), args, strict=False)) | kwargs
-    ids = given.get("input")
-    if not (isinstance(ids, Tensor) and ids.is_nested):
-        return method(*args, **kwargs)
+    is_jagged = isinstance(input, Tensor) and input.is_nested
     if isinstance(module, nn.Embedding):
-        return rows_like(ids, method(ids.values()))
-    flat, offsets, weights = as_bags(ids, given.get("per_sample_weights"))
+        return rows_like(input, method(input.values())) if is_jagged else method(input)
+    if not is_jagged:
+        return method(input, offsets, per_sample_weights)
+    flat, offsets, weights = as_bags(input, per_sample_weights)
     return functional.embedding_bag(
         flat,
         module.weight,
