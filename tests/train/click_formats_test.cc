@@ -198,6 +198,22 @@ TEST_F(ClickFormatsTest, ARowOfUnitsIsNotScored) {
   EXPECT_EQ(Scored(trained, "click,site,price,age\n0,x,free,\n0,y,3,41\n").size(), 2);
   EXPECT_EQ(Scored(trained, "site,price,age\nx,free,\ny,3,41\n", {}, {.keep = {"price"}}).size(),
             2);
+  EXPECT_EQ(Scored(trained, "site,price,age\nx,free,any\ny,3,41\n", {}, {.keep = {"age"}}).size(),
+            2);
+}
+
+TEST_F(ClickFormatsTest, AHeaderWithOtherNamesThanThoseOfColumnsIsNoRow) {
+  const std::string trained = "click,site,price\n1,x,2.5\n0,y,3\n";
+  const ColumnOptions all{.names = {"click", "site", "price"}};
+  const std::string labelled = "target,place,cost\n1,x,low\n0,y,high\n";
+  EXPECT_THAT(ScoringError(trained, labelled, {}, all), HasSubstr("may be a header"));
+  EXPECT_THAT(ErrorOf(labelled, all), HasSubstr("remove it if it is a header"));
+
+  ColumnOptions features{.names = {"site", "price"}};
+  const std::string unlabelled = "place,cost\nx,2.5\ny,3\n";
+  EXPECT_THAT(ScoringError(trained, unlabelled, {}, features), HasSubstr("may be a header"));
+  features.keep = {"price"};
+  EXPECT_EQ(Scored(trained, unlabelled, {}, features).size(), 3);
 }
 
 TEST_F(ClickFormatsTest, ALineThatIsNoRowIsNotScored) {
@@ -253,6 +269,8 @@ TEST_F(ClickFormatsTest, ARenamedColumnIsRefusedUnlessItIsKept) {
   EXPECT_THAT(ErrorOf(town, next), HasSubstr(R"("city" is missing, and column "town" is new)"));
   EXPECT_THROW(LastDay({city, "click,ad\n1,x\n0,z\n", town}), InvalidArgument);
   EXPECT_THAT(ErrorOf(town, After(city, {.ignore = {"city"}})), HasSubstr("is missing"));
+  EXPECT_THAT(ErrorOf("click,ad,town,os\n1,x,y,a\n0,z,w,b\n", next),
+              HasSubstr(R"(--keep "town","os")"));
   next.keep = {"town"};
   EXPECT_EQ(LastDay({town, city, town}, next), LastDay({town}));
 }

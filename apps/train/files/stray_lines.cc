@@ -32,14 +32,14 @@ bool MayBeUnit(std::string_view cell) {
 
 }  // namespace
 
-StrayLines::StrayLines(const std::vector<Column>& columns, const std::vector<KnownLabel>& known)
-    : columns_(columns) {
+StrayLines::StrayLines(const TableLayout& layout, const std::vector<KnownLabel>& known)
+    : columns_(layout.columns), has_header_(layout.has_header) {
   if (!known.empty()) known_.emplace("", known);
-  for (size_t i = 0; i < columns.size(); ++i) {
-    const std::string& name = columns[i].name;
+  for (size_t i = 0; i < columns_.size(); ++i) {
+    const std::string& name = columns_[i].name;
     const bool is_word = !name.empty() && !ParseNumber(name);
     if (is_word) names_.insert(name);
-    if (columns[i].kind != Column::Kind::kLabel) continue;
+    if (columns_[i].kind != Column::Kind::kLabel) continue;
     label_at_ = i;
     if (is_word) label_names_.insert(name);
   }
@@ -62,15 +62,16 @@ void StrayLines::NoteFirstRows(std::span<const std::string> rows, char separator
     const std::string& first = table.front()[i];
     if (!column.IsFeature()) continue;
     if (IsNumber(first)) return;
-    if (column.kind != Column::Kind::kAny || column.kept || !MayBeUnit(first)) continue;
+    if (column.kind != Column::Kind::kAny || !MayBeUnit(first)) continue;
     const auto below = std::span(table).subspan(1);
     const auto has_number = [&](const auto& row) { return IsNumber(row[i]); };
     const auto has_word = [&](const auto& row) { return MayBeUnit(row[i]) && !has_number(row); };
     if (std::ranges::none_of(below, has_number) || std::ranges::any_of(below, has_word)) continue;
+    if (column.kept) return;
     unit = fmt::format(
-        "column {0} has {1} above its numbers, so this may be a row of units. Remove it, or pass "
-        "--keep {0} if it is an example",
-        Excerpt(column.name), Excerpt(first));
+        "column {0} has {1} above its numbers, so this may be {2}. Remove it, or pass --keep {0} "
+        "if it is an example",
+        Excerpt(column.name), Excerpt(first), has_header_ ? "a row of units" : "a header");
   }
   unit_ = std::move(unit);
 }
@@ -100,7 +101,7 @@ void StrayLines::Check(std::string_view line, const Cells& cells) {
 }
 
 void StrayLines::Finish() const {
-  if (!names_.empty() || with_words_ != 1 || labelled_ == 0) return;
+  if (has_header_ || with_words_ != 1 || labelled_ == 0) return;
   throw InvalidArgument(fmt::format("one line has the label {}, so it may be a header. {}",
                                     Excerpt(first_word_), kHeaderAdvice));
 }

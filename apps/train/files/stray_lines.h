@@ -14,9 +14,9 @@ namespace paceline {
 // label gives them away. Here it may be absent, or hold any placeholder.
 class StrayLines {
  public:
-  StrayLines(const std::vector<Column>& columns, const std::vector<KnownLabel>& known);
+  StrayLines(const TableLayout& layout, const std::vector<KnownLabel>& known);
 
-  // Those right under a header, where spreadsheets often have a row of units.
+  // The first may be a row of units, or a header with other names than those of --columns.
   void NoteFirstRows(std::span<const std::string> rows, char separator);
   void Check(std::string_view line, const Cells& cells);
   void Finish() const;
@@ -25,7 +25,8 @@ class StrayLines {
   bool IsHeader(const Cells& cells) const;
 
   std::vector<Column> columns_;
-  std::string unit_;  // Why the first row may be one of units.
+  bool has_header_;
+  std::string unit_;  // Why the first row may be one of units, or a header.
   std::set<std::string> names_;
   std::optional<size_t> label_at_;
   std::set<std::string> label_names_{"label", "click"};
