@@ -34,6 +34,11 @@ which works and is common.
 `predict` scored a row of empty cells, and one of units. To skip them, as `train` does the first, is a guess too: pandas keeps such
 a row, and the scores would shift. So both are refused, and the error says how to have them scored.
 
+A header was still scored where `--columns` gave other names than it has, which is how one would rename a column, and how the refusal
+of pandas' `0,1,2,3` reads. 600 rows got 601 scores. So the alarms for a stray label and for a word above numbers apply under `--columns`
+too, and so does one for a first line that counts four columns or more. A header of words above columns of words, with no label, shows
+nothing. Only the deleted lookup in the model could tell it, and that refused new users too.
+
 ## The model's number
 
 `--synthetic` wrote no record, so the number that tells a model from a dropped one was lost with expiry. Every run now stores it. If

@@ -216,6 +216,28 @@ TEST_F(ClickFormatsTest, AHeaderWithOtherNamesThanThoseOfColumnsIsNoRow) {
   EXPECT_EQ(Scored(trained, unlabelled, {}, features).size(), 3);
 }
 
+TEST_F(ClickFormatsTest, AFirstLineThatCountsTheColumnsIsRefusedUnderOtherNames) {
+  const ColumnOptions named{.names = {"click", "a", "b", "c"}};
+  const std::string rows = "1,5,6,7\n0,7,6,5\n";
+  for (const std::string header : {"0,1,2,3\n", ",0,1,2\n"}) {
+    EXPECT_THAT(ErrorOf(header + rows, named), HasSubstr("counts the columns"));
+    EXPECT_THAT(ScoringError(rows, header + rows, named, named), HasSubstr("counts the columns"));
+  }
+  EXPECT_EQ(Scored(rows, rows + "0,1,2,3\n", named, named).size(), 3);
+}
+
+TEST_F(ClickFormatsTest, SpacesAroundTheNamesOfColumnsAreDropped) {
+  const std::string rows = "1,x,y\n0,z,w\n";
+  EXPECT_EQ(LastDay({rows}, {.names = {"click", " a", " b"}}), LastDay({"click, a, b\n" + rows}));
+}
+
+TEST_F(ClickFormatsTest, RowNamesThatTheHeaderLacksAreNamedAsTheCause) {
+  for (const char* text :
+       {"\"click\" \"a\"\n\"1\" 0 \"x\"\n\"2\" 1 \"y\"\n", "click\ta\n1\t0\tx\n2\t1\ty\n"}) {
+    EXPECT_THAT(ErrorOf(text), HasSubstr("row.names=FALSE")) << text;
+  }
+}
+
 TEST_F(ClickFormatsTest, ALineThatIsNoRowIsNotScored) {
   const std::string named = "click,a,b\n1,x,y\n0,z,w\n";
   const std::string bare = "1,x,y\n0,z,w\n";
