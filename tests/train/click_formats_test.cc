@@ -198,6 +198,44 @@ TEST_F(ClickFormatsTest, ARowOfUnitsIsNotScored) {
   EXPECT_EQ(Scored(trained, "click,site,price,age\n0,x,free,\n0,y,3,41\n").size(), 2);
   EXPECT_EQ(Scored(trained, "site,price,age\nx,free,\ny,3,41\n", {}, {.keep = {"price"}}).size(),
             2);
+  EXPECT_EQ(Scored(trained, "site,price,age\nx,free,any\ny,3,41\n", {}, {.keep = {"age"}}).size(),
+            2);
+}
+
+TEST_F(ClickFormatsTest, AHeaderWithOtherNamesThanThoseOfColumnsIsNoRow) {
+  const std::string trained = "click,site,price\n1,x,2.5\n0,y,3\n";
+  const ColumnOptions all{.names = {"click", "site", "price"}};
+  const std::string labelled = "target,place,cost\n1,x,low\n0,y,high\n";
+  EXPECT_THAT(ScoringError(trained, labelled, {}, all), HasSubstr("may be a header"));
+  EXPECT_THAT(ErrorOf(labelled, all), HasSubstr("remove it if it is a header"));
+
+  ColumnOptions features{.names = {"site", "price"}};
+  const std::string unlabelled = "place,cost\nx,2.5\ny,3\n";
+  EXPECT_THAT(ScoringError(trained, unlabelled, {}, features), HasSubstr("may be a header"));
+  features.keep = {"price"};
+  EXPECT_EQ(Scored(trained, unlabelled, {}, features).size(), 3);
+}
+
+TEST_F(ClickFormatsTest, AFirstLineThatCountsTheColumnsIsRefusedUnderOtherNames) {
+  const ColumnOptions named{.names = {"click", "a", "b", "c"}};
+  const std::string rows = "1,5,6,7\n0,7,6,5\n";
+  for (const std::string header : {"0,1,2,3\n", ",0,1,2\n"}) {
+    EXPECT_THAT(ErrorOf(header + rows, named), HasSubstr("counts the columns"));
+    EXPECT_THAT(ScoringError(rows, header + rows, named, named), HasSubstr("counts the columns"));
+  }
+  EXPECT_EQ(Scored(rows, rows + "0,1,2,3\n", named, named).size(), 3);
+}
+
+TEST_F(ClickFormatsTest, SpacesAroundTheNamesOfColumnsAreDropped) {
+  const std::string rows = "1,x,y\n0,z,w\n";
+  EXPECT_EQ(LastDay({rows}, {.names = {"click", " a", " b"}}), LastDay({"click, a, b\n" + rows}));
+}
+
+TEST_F(ClickFormatsTest, RowNamesThatTheHeaderLacksAreNamedAsTheCause) {
+  for (const char* text :
+       {"\"click\" \"a\"\n\"1\" 0 \"x\"\n\"2\" 1 \"y\"\n", "click\ta\n1\t0\tx\n2\t1\ty\n"}) {
+    EXPECT_THAT(ErrorOf(text), HasSubstr("row.names=FALSE")) << text;
+  }
 }
 
 TEST_F(ClickFormatsTest, ALineThatIsNoRowIsNotScored) {
@@ -253,6 +291,8 @@ TEST_F(ClickFormatsTest, ARenamedColumnIsRefusedUnlessItIsKept) {
   EXPECT_THAT(ErrorOf(town, next), HasSubstr(R"("city" is missing, and column "town" is new)"));
   EXPECT_THROW(LastDay({city, "click,ad\n1,x\n0,z\n", town}), InvalidArgument);
   EXPECT_THAT(ErrorOf(town, After(city, {.ignore = {"city"}})), HasSubstr("is missing"));
+  EXPECT_THAT(ErrorOf("click,ad,town,os\n1,x,y,a\n0,z,w,b\n", next),
+              HasSubstr(R"(--keep "town","os")"));
   next.keep = {"town"};
   EXPECT_EQ(LastDay({town, city, town}, next), LastDay({town}));
 }
