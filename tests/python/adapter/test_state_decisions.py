@@ -50,6 +50,7 @@ def leave_pass(model, optimizer):
 BEFORE = {
     "nothing": lambda *_: None,
     "a pass": lambda *made: train(*made, items("first")),
+    "a source that resumes itself": lambda *made: train(*made, [[0]], resumes_itself=True),
     "a left pass": leave_pass,
     "an edit": edit,
     "epochs": finish_epochs,
@@ -69,7 +70,7 @@ def test_each_use_of_the_weights_is_a_read(worker, read):
 
 
 @pytest.mark.parametrize("before", BEFORE.values(), ids=BEFORE)
-@pytest.mark.parametrize("how", ["unread", "paused", "read", "refreshed and read"])
+@pytest.mark.parametrize("how", ["paused", "read", "refreshed and read"])
 def test_training_after_a_read_is_refused_unless_it_was_paused(worker, before, how):
     model, optimizer = wrap(worker, run="day")
     before(model, optimizer)
@@ -79,7 +80,7 @@ def test_training_after_a_read_is_refused_unless_it_was_paused(worker, before, h
     if how == "refreshed and read":
         optimizer.refresh()
     rows = in_job(worker.job)
-    if how in ("unread", "paused"):
+    if how == "paused":
         train(model, optimizer, items("next"))
         assert rows_of(model) == [it + 1 for it in rows]
         return

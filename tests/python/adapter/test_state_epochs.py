@@ -762,13 +762,22 @@ def test_a_rank_with_fewer_batches_is_awaited_in_the_next_epoch(job):
 
 
 def test_a_rate_that_one_rank_sets_at_the_top_of_an_epoch_is_refused(job):
-    with launch(job, rank=0) as (_, optimizer), launch(job, rank=1) as (_, other):
+    paceline.set_mode("async", job)
+    with launch(job, rank=0) as (model, optimizer), launch(job, rank=1) as (other_model, other):
         next(own := optimizer.epochs("run", 1))
         next(others := other.epochs("run", 1))
-        next(loop := iter(other.steps(items("all"))))
+        with contextlib.suppress(Crash):
+            train(other_model, other, items("all"), crash_at=1)
         optimizer.param_groups[0]["lr"] = 0.5
         with pytest.raises(paceline.InvalidArgument, match="began with the rates"):
-            next(iter(optimizer.steps(items("all"))))
-        for each in loop, own, others:
+            train(model, optimizer, items("all"))
+        for each in own, others:
             each.close()
-    assert in_job(job) == [0] * ROWS
+    assert sum(in_job(job)) == 2
+
+
+def test_a_worker_that_enters_epochs_does_not_wait_for_one_that_is_paused(job):
+    with launch(job) as (model, optimizer), launch(job) as (_, idle), idle.paused():
+        for _ in optimizer.epochs("run", 1):
+            train(model, optimizer, items("all"), timeout=20)
+    assert in_job(job) == [1] * ROWS

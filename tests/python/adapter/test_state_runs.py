@@ -11,6 +11,7 @@ from state_support import (
     launch,
     on_ranks,
     roll_back,
+    share_of,
     train,
     wrap,
     write_log,
@@ -19,6 +20,7 @@ from torch.utils.data import DataLoader
 
 import paceline
 from paceline.torch.state import runs
+from paceline.torch.state.records import Records
 
 
 def script(job, run, batches=None, crash_at=None, **options):
@@ -141,6 +143,32 @@ def test_a_worker_that_was_taken_for_dead_does_not_train_into_a_later_run(job):
     assert in_job(job) == [1] * ROWS
 
 
+@pytest.mark.parametrize("loop", ["pass", "own batches", "no resume"])
+def test_a_loop_that_follows_a_rollback_past_its_runs_beginning_is_still_that_runs(
+    job, tmp_path, loop
+):
+    def day(run, rolls_back=False):
+        with launch(job, run=run, resume=loop != "no resume") as (model, optimizer):
+            batches = share_of(0, 1) if loop == "own batches" else items("all", if_begun="again")
+            for at, batch in enumerate(optimizer.steps(batches)):
+                model(batch).backward()
+                optimizer.step()
+                if rolls_back and at in (1, 4):
+                    optimizer.ticket.wait()
+                    if at == 4:
+                        raise Crash
+                    roll_back(job, tmp_path / "saved", optimizer.worker)
+
+    day("a")
+    paceline.checkpoint(tmp_path / "saved", job)
+    day("b", rolls_back=True)
+    with pytest.raises(ValueError, match="run 'b' has trained since"):
+        day("a")
+    with nullcontext() if loop == "pass" else pytest.raises(ValueError, match="earlier launch"):
+        day("b")
+    assert loop != "pass" or in_job(job) == [2] * ROWS
+
+
 def test_a_rollback_brings_an_earlier_run_back(job, tmp_path):
     script(job, "a", items("first"), crash_at=2)
     paceline.checkpoint(tmp_path / "saved", job)
@@ -233,3 +261,30 @@ def test_a_bad_argument_is_refused(worker, options, message):
         wrap(worker, **options)
     with pytest.raises(ValueError, match="'continue' or 'again'"):
         items("all", if_begun="skip")
+
+
+@pytest.mark.parametrize("unseen", ["turn", "run 'a'"])
+def test_a_worker_may_see_only_part_of_the_write_by_which_its_run_began(job, monkeypatch, unseen):
+    """Records lie on several shards, and a read takes each as it is."""
+
+    def amid_the_write(records, names):
+        monkeypatch.undo()
+        others.append(wrap(paceline.connect(job), run="a"))
+        monkeypatch.setattr(Records, "get_each", torn)
+        return torn(records, names)
+
+    def torn(records, names):
+        found = get_each(records, names)
+        if len(names) > 2:  # The lists of workers, so the write is over by now.
+            views.append(None)
+        return {name: it for name, it in found.items() if name != unseen or views}
+
+    def taking_turn(run):
+        monkeypatch.setattr(Records, "get_each", amid_the_write)
+        return take(run)
+
+    script(job, "earlier")
+    get_each, take, others, views = Records.get_each, runs.Run._taking_turn, [], []
+    monkeypatch.setattr(runs.Run, "_taking_turn", taking_turn)
+    script(job, "a")
+    assert others

@@ -51,7 +51,7 @@ class EpochDriver:
                 yield from wait(epochs.load, verdict.acts)
                 self.staged = StagedEdits(self._mirror)
                 yield from wait(self._mirror.show_newest, True)
-                if not epochs.is_ended:
+                if epochs.epoch < terms.epochs and not epochs.is_ended:
                     yield from wait(epochs.meet_at_top)
             yield from wait(self._come_through, epochs, terms)
             self._reads.watch()

@@ -25,14 +25,16 @@ class _Turn(NamedTuple):
 
 
 class Run:
-    """`name` is "" for the job's unnamed run."""
+    """`name` is "" for the job's unnamed run. `owner` stands for this worker in all launches."""
 
-    def __init__(self, records: Records, name: str, resume: bool, takes_over: bool) -> None:
+    def __init__(
+        self, records: Records, name: str, owner: str, resume: bool, takes_over: bool
+    ) -> None:
         for option, given in ("resume", resume), ("takes_over", takes_over):
             if not isinstance(given, bool):
                 raise InvalidArgument(f"{option} must be True or False, not {given!r}")
         self._records, self.name, self.resume, self._takes_over = records, name, resume, takes_over
-        self._session = records.worker._session
+        self._owner, self._session = owner, records.worker._session
         self._list = _LISTS[self._session % len(_LISTS)]
         self._has_older_steps = False
 
@@ -74,6 +76,8 @@ class Run:
         while not (self._has_turn() and self._has_joined()):
             records.change([_TURN, own, *_LISTS], self._taking_turn)
             records.change([self._list], self._joining, [_TURN, own])
+        if not (self.resume or self._is_first_launch(f"launch of {self._owner}")):
+            raise self._refusal_of_second_launch()
 
     def leave(self) -> None:
         def plan() -> list[Atom]:
@@ -89,8 +93,8 @@ class Run:
     def _has_turn(self) -> bool:
         own = _record_of(self.name)
         found = self._records.get_each([_TURN, own])
-        is_own = own in found and found[_TURN]["run"] == self.name
-        return is_own and found[own]["resume"] == self.resume
+        run, resume = found.get(_TURN, {}).get("run"), found.get(own, {}).get("resume")
+        return (run, resume) == (self.name, self.resume)
 
     def _has_joined(self) -> bool:
         return self._session in (self._records.get(self._list) or [])
@@ -158,7 +162,7 @@ class Run:
     def _require_may_go_on(self, own: dict[str, Any], trained: str) -> None:
         if trained == self.name:
             if own["resume"] != self.resume:
-                raise self.refusal_of_second_launch()
+                raise self._refusal_of_second_launch()
         elif (later := self._records.get(_record_of(trained))) and later["number"] > own["number"]:
             raise InvalidArgument(
                 f"{_label(trained)} has trained since {_label(self.name)}, which cannot go on any "
@@ -168,7 +172,17 @@ class Run:
 
     # Launches.
 
-    def is_first_launch(self, record: str, alone: bool = False) -> bool:
+    def require_no_earlier_batches(self) -> None:
+        if self.resume and not self._is_first_launch(f"own batches of {self._owner}", alone=True):
+            raise InvalidArgument(
+                f"an earlier launch of {self._owner} has trained batches with no name, and the job "
+                "cannot tell which. To survive restarts, loop over a Pass, a stateful source with "
+                "name=, or in epochs() over steps(loader, shared=True). If the source keeps its "
+                "own position, write resumes_itself=True. To train these batches on top of those, "
+                "give a new name as Optimizer(..., run=). Several workers need rank= or names"
+            )
+
+    def _is_first_launch(self, record: str, alone: bool = False) -> bool:
         """False if another worker has come to that record, and the job has trained since.
 
         If this one must be `alone`, it is False also while the other is connected.
@@ -188,7 +202,7 @@ class Run:
         records.change([record], plan)
         return is_first
 
-    def refusal_of_second_launch(self) -> InvalidArgument:
+    def _refusal_of_second_launch(self) -> InvalidArgument:
         return InvalidArgument(
             f"{_label(self.name)} has trained in an earlier launch, and with resume=False a run "
             "has only one. To train on the job's weights, give a new name as Optimizer(..., run=). "
