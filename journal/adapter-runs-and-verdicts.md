@@ -18,6 +18,9 @@ script now says which it is, with `run=`, `if_begun=`, `takes_over=` and `resume
 Whether a run has trained is not written by its steps. The turn's record keeps the job's last step and last edit as the turn began,
 and the next run compares. So a run that was started by mistake, and refused, shuts nobody out.
 
+The generator of programs found that a read of several records is not atomic across shards: one worker in 400 saw half of the write
+by which its run began. So a plan that refuses is now believed only if none of its records has changed meanwhile.
+
 "Amid a pass" needs two records. With only "the unit under way", a restart that walks through finished passes marks each as begun,
 and a slow worker clears what a quick one has set. So the end of each unit has a record of its own, and only a unit without one can
 become the unfinished one.
@@ -40,6 +43,12 @@ its `best.pt` over that of epoch 4. So the commit awaits every live worker's ver
 that meeting and the commit began an epoch that was over, and had to be refused at its first read. A newcomer now writes a record
 that the commit watches, and the meeting is held again.
 
+That meeting made a killed worker expensive. Six workers on one pass with `limit=30`, at 0.75 s an epoch and with five kills, had
+the right result but took 26 to 31 s, since each dead worker kept its seat for `idle_timeout`. Giving up a dead worker's seat sooner
+changed nothing (26 s): one that is killed in a verdict is parked, and so was not even declared dead. Now a worker that has hung up,
+and sits only at the adapter's barriers, is dead and given up after `silent_timeout`: 12 s, and 11 s in lockstep. A machine that
+vanishes without hanging up still costs `idle_timeout`, as it may only be slow.
+
 ## Reads
 
 The first draft hung three different callbacks on one hook of the model's loader, and told the states apart by comparing callbacks.
@@ -47,6 +56,7 @@ The first draft hung three different callbacks on one hook of the model's loader
 buffer that an edit anneals could be read unseen. And `model.to(device)` counted as a read, though it changed nothing.
 
 A read before or after batches with no name is free, since a second launch is refused at those batches anyway.
+It was free after `resumes_itself=True` too, until the generator showed a restart saving later weights there.
 
 A launch is one connection, and not one `Optimizer`. Otherwise `fit()` called twice would skip its second `epochs("train")` in silence,
 and a `break` in the first stage would never be committed.
