@@ -55,7 +55,7 @@ def test_the_adapter_trains_that_batch_and_those_after_it_once(job):
         model = torch.nn.Linear(40, 1, bias=False)
         torch.nn.init.zeros_(model.weight)
         sgd = torch.optim.SGD(model.parameters(), lr=1)
-        optimizer = Optimizer(sgd, model, worker, rank=keys[0] // 20)
+        optimizer = Optimizer(sgd, model, worker)
         for key in optimizer.steps(list(keys)):
             if key == meets_at:
                 worker.barrier("epoch", 1)

@@ -11,9 +11,6 @@ Kind: data left out in silence
 Needs: a rollback, and an ordinary fault or an earlier rollback
 Promise: docs/checkpoints.md "If the rollback would undo steps over such a worker's own batches
   while others still run, it is refused"
-Cause: EndedWorkers in src/core/protocol/ledger/restore.cc takes only records that are LEFT. A
-  worker that closes while it is DEAD, as all are after a rollback, tells the job nothing
-  (has_no_place in Membership::Leave), and so stays DEAD.
 """
 
 # Variants: --twice
