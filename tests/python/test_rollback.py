@@ -205,7 +205,7 @@ def test_lockstep_names_a_worker_that_has_yet_to_rejoin_and_gives_it_up(up, tmp_
         wait_until(lambda: "hung to rejoin" in cluster.status()["waiting_for"])
         with pytest.raises(paceline.Unavailable):
             ticket.wait(1)
-        cluster.run("set", "start_timeout=1")  # It has yet to push.
+        cluster.run("set", "stuck_timeout=1", "start_timeout=1")  # It has yet to push.
         ticket.wait()
     assert cluster.observe("counts", [7]) != 0
 
