@@ -20,7 +20,7 @@ def measure(job, rank, control, together):
     nn.init.zeros_(model.weight)
     with paceline.connect(job) as worker:
         sgd = torch.optim.SGD(model.parameters(), lr=1)
-        optimizer = pt.Optimizer(sgd, model, worker, rank=rank)
+        optimizer = pt.Optimizer(sgd, model, worker, rank=rank, workers=2)
         together.wait(90)
         batches = range(rank, ITEMS, 2) if control else paceline.Pass("saliency", ITEMS, 1)
         for items in optimizer.steps(batches):

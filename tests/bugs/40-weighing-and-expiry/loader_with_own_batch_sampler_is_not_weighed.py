@@ -46,7 +46,7 @@ def make():
 def work(job, rank, results):
     model, sgd = make()
     with paceline.connect(job) as worker:
-        optimizer = pt.Optimizer(sgd, model, worker, rank=rank)
+        optimizer = pt.Optimizer(sgd, model, worker, rank=rank, workers=2)
         for x, y in optimizer.steps(loader_of(rank)):
             optimizer.backward(nn.functional.mse_loss(model(x), y), len(x))
             optimizer.step()

@@ -31,7 +31,7 @@ def loader_of(rank):
 def work(job, rank, results):
     model, sgd = make()
     with paceline.connect(job) as worker:
-        optimizer = pt.Optimizer(sgd, model, worker, rank=rank)
+        optimizer = pt.Optimizer(sgd, model, worker, rank=rank, workers=2)
         batches = optimizer.steps(loader_of(rank))
         if rank == 0 and not verdict.CONTROL:
             batches = tqdm(batches, file=io.StringIO())

@@ -39,7 +39,7 @@ def train(inputs, worker=None, rank=None):
     optimizer, batches = torch.optim.SGD(model.parameters(), lr=0.1), [torch.tensor(inputs)] * 10
     if worker:
         limit = 1 if verdict.CONTROL else None
-        optimizer = pt.Optimizer(optimizer, model, worker, rank=rank, clip_value=limit)
+        optimizer = pt.Optimizer(optimizer, model, worker, rank=rank, workers=2, clip_value=limit)
         batches = optimizer.steps(batches)
     for x in batches:
         optimizer.zero_grad()
