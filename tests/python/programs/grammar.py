@@ -59,6 +59,7 @@ class _Run:
         loops = _IN_EPOCHS if self._program.resumes else (*_IN_EPOCHS, "unnamed", "unnamed")
         words = self._sometimes("freeze", 4)
         words += [self._loop(loops) for _ in range(self._random.choice((0, 1, 1, 1, 1, 1, 2, 2)))]
+        is_long = bool(words) and words[-1] in ("limited", "limited_files")
         edits = [self._edit() for _ in range(self._random.choice((0, 0, 1, 1, 2)))]
         words += [*sorted(set(edits)), "judge"][:: self._random.choice((1, -1, -1))]
         stop = self._random.choice((None, None, None, "stop", "top", "end"))
@@ -68,4 +69,6 @@ class _Run:
             words.append("break")
         elif stop:
             words.insert(0, "break")
+        elif is_long:
+            words.append("finish")
         return f"( {' '.join(words)} )"

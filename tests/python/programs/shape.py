@@ -32,8 +32,19 @@ OWN_LOOPS = {
 }
 LOOPS = PASSES | OWN_LOOPS
 EDITS = ("decay", "load")
-# walk.py has a method for each.
-OTHERS = ("judge", "stop", "break", "freeze", "peek", "read", "rate", "advance", "write", "count")
+OTHERS = {
+    "judge": "validates, saves, notes the loss in `state`, and steps a scheduler of epochs",
+    "stop": "stop_job(), after a bad epoch",
+    "break": "leaves the epochs, after a bad one",
+    "finish": "stop_job(), once the long pass has run out",
+    "freeze": "freezes a table, or thaws it after the first epoch",
+    "peek": "validates in paused()",
+    "read": "saves the weights",
+    "rate": "halves the rates",
+    "advance": "steps the scheduler",
+    "write": "changes a weight, in no edit",
+    "count": "changes `state`",
+}
 
 
 class Statement(NamedTuple):

@@ -36,6 +36,10 @@ class Walk(ABC):
     def stop(self): ...
 
     @abstractmethod
+    def has_run_out(self):
+        """Of the latest loop."""
+
+    @abstractmethod
     def peek(self): ...
 
     @abstractmethod
@@ -66,6 +70,8 @@ class Walk(ABC):
             case "judge" if self.judges:
                 self._judge(statement)
             case "stop" if self.judges and self.state["bad"]:
+                self.stop()
+            case "finish" if self.judges and self.has_run_out():
                 self.stop()
             case "peek":
                 self.peek()
