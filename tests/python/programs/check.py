@@ -58,7 +58,7 @@ def _kept_on_failure(folder, evidence):
 def _settings(program):
     mode = int(program.mode) if program.mode.isdigit() else program.mode
     settings = {"mode": mode, "min_workers": program.workers - (program.fault == "late")}
-    if program.fault in (None, "slow", "breach"):  # A busy machine must not add a fault.
+    if program.is_patient:
         settings |= {"silent_timeout": 60, "idle_timeout": 60, "stuck_timeout": 60}
     return settings
 

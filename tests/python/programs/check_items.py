@@ -39,7 +39,7 @@ def _check_order(program, rounds, pushes):
 
 def _check_items(program, loop, steps, items, earlier, is_cut_short):
     name = f"loop {loop.index} ({loop.word})"
-    if loop.word == "itself" and (program.crash or program.fault not in (None, "slow", "late")):
+    if loop.word == "itself" and not program.is_patient:
         return  # Nothing is promised of it.
     offered = data.items_by(program, loop) - earlier
     twice = sorted(it for it, count in items.items() if count > 1 or it not in offered)
