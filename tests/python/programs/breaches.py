@@ -186,6 +186,12 @@ def sums_in_the_state_within_a_loop(script):
     script.state["count"] += 1
 
 
+@breach("loop", "after its loops", IN_EPOCHS)
+def edits_before_an_epochs_loop(script):
+    with script.optimizer.editing("too early"):
+        script.model.hidden.weight.data.mul_(0.5)
+
+
 @breach("loop", "nested", IN_EPOCHS)
 def nests_epochs(script):
     next(script.optimizer.epochs("inner", 1))
