@@ -106,6 +106,25 @@ The first three tell of the adapter up to 0.7.0, which guessed.
 - [The job and the loss target](job-and-target.md)
 - [Local clusters: ports, orphans and etcd](local-clusters.md)
 
+## Being told, in 0.10.0
+
+- [Runs, verdicts and reads: the adapter is told what it used to guess](adapter-runs-and-verdicts.md)
+- [A fleet is declared, and a count of zero is a count](declared-fleets.md)
+- [A pass promises files and appends, and stops at anything else](files-and-tables-are-told.md)
+- [The next N steps of a long pass](limited-loops.md)
+- [Tables take a listed set of lookups](listed-lookups.md)
+- [The low-level worker is told, or refuses](low-level-worker-is-told.md)
+- [Moving a running job](moved-jobs.md)
+- [A stop has a name](named-stops.md)
+- [One step() for each batch](one-step-for-each-batch.md)
+- [Changes that are still ahead, and three limits](pending-changes.md)
+- [Five small fixes in the servers](small-stalls-and-false-figures.md)
+- [A rank's own batches: their position, their end and their count](stateful-sources.md)
+- [A job's start is final, and a warm start has a name](the-start-is-final.md)
+- [The trainer is told its columns and its decimal mark](the-trainer-is-told-its-columns.md)
+- [A schedule is told, and follows the run's steps](told-schedules.md)
+- [Outdated and served weights, without patching PyTorch](weights-without-patched-kernels.md)
+
 ## The fixes of 0.9.0
 
 - [The tests that changed in 0.9.0](changed-tests-0.9.0.md)
