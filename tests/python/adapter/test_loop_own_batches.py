@@ -77,6 +77,22 @@ def test_ranks_with_their_own_batches_must_say_how_many_they_are(job, way):
         train(*made, Stateful(ALL), **WAYS[way])
 
 
+def test_rank_0_does_not_wait_for_a_rank_that_is_refused(job):
+    command(job, "set", "min_workers=2")
+    with launch(job, rank=0) as made, pytest.raises(paceline.InvalidArgument, match="workers=N"):
+        train(*made, ALL)
+
+
+@pytest.mark.parametrize("way", ["unnamed", "resumes itself"])
+def test_without_ranks_the_first_read_after_a_loop_has_the_others_later_steps(job, way):
+    paceline.set_mode("async", job)
+    with launch(job, name="first") as first, launch(job, name="second") as second:
+        train(*first, share_of(0), **WAYS[way])
+        train(*second, share_of(1), **WAYS[way])
+        assert rows_of(first[0]) == [1] * ROWS
+        assert first[0].steps.item() == 6
+
+
 def test_a_cursor_is_refused_with_what_takes_its_place(worker):
     model, optimizer = wrap(worker)
     for batch in optimizer.steps(ALL[:1]):

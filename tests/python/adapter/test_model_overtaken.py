@@ -29,9 +29,9 @@ class Counter:
 def test_after_a_barrier_the_model_stands_at_one_version_until_it_is_refreshed(job, worker):
     paceline.set_mode("async", job)
     (first := Counter(worker)).train(2)
+    assert first.saved() == 2
     with paceline.connect(job) as other:
         Counter(other).train(3)
-    assert first.saved() == 2
     worker.barrier("end", 1)
     assert first.model[0].weight.sum().item() == first.saved() == 2
     first.optimizer.refresh()

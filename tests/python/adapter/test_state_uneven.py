@@ -62,9 +62,6 @@ def test_ranks_end_an_epochs_loop_at_one_place_of_their_schedule(job):
 
 
 def test_a_worker_that_comes_after_a_verdicts_stop_hears_how_the_epochs_ended(job):
-    paceline.set_mode(
-        "async", job
-    )  # In lockstep, two workers that pause take their clock together.
     with paceline.connect(job) as first, paceline.connect(job) as late:
         (model, optimizer), (late_model, late_optimizer) = wrap(first), wrap(late)
         state, late_state = {"best": None}, {"best": None}
@@ -79,13 +76,13 @@ def test_a_worker_that_comes_after_a_verdicts_stop_hears_how_the_epochs_ended(jo
 
 
 def test_a_rank_does_not_wait_for_itself_after_a_rollback(job, worker, tmp_path, monkeypatch):
-    def join_and_roll_back(meeting):
+    def come_and_roll_back(meeting, number):
         paceline.checkpoint(tmp_path / "before", job)
-        join(meeting)
+        come_to(meeting, number)
         roll_back(job, tmp_path / "before", worker)
 
-    join = Meeting.join
-    monkeypatch.setattr(Meeting, "join", join_and_roll_back)
+    come_to = Meeting.come_to
+    monkeypatch.setattr(Meeting, "come_to", come_and_roll_back)
     _, optimizer = wrap(worker, rank=0)
     with pytest.raises(paceline.RolledBack):
         list(optimizer.epochs("run", 1, {"best": 1}))
@@ -93,6 +90,7 @@ def test_a_rank_does_not_wait_for_itself_after_a_rollback(job, worker, tmp_path,
 
 @pytest.mark.parametrize("changed", [[0], [1], [0, 1]])
 def test_a_rate_that_one_rank_sets_between_two_loops_is_refused(job, changed):
+    paceline.set_mode("async", job)  # So that one thread can take both ranks' steps.
     with launch(job, rank=0) as first, launch(job, rank=1) as second:
         ranks = [first[1], second[1]]
         epochs = [it.epochs("run", 1) for it in ranks]
@@ -102,10 +100,12 @@ def test_a_rate_that_one_rank_sets_between_two_loops_is_refused(job, changed):
         for rank in changed:
             ranks[rank].param_groups[0]["lr"] = 0.5
         loops = [iter(it.steps(items("second"))) for it in ranks]
-        next(loops[0])
+        for (model, _), loop in zip((first, second), loops, strict=True):
+            model(next(loop)).backward()
+        ranks[0].step()
         refused = pytest.raises(paceline.InvalidArgument, match="began with the rates")
         with refused if len(changed) == 1 else nullcontext():
-            next(loops[1])
+            ranks[1].step()
         for each in loops + epochs:
             each.close()
 

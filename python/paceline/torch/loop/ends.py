@@ -22,7 +22,7 @@ class Ends:
     ) -> None:
         self._records, self._awaited, self._number = course.records, awaited, 0
         self._meeting = Meeting(course.records, place, course.rank)
-        self._is_declared = course.workers > 1 and course.rank in range(course.workers)
+        self.is_declared = course.workers > 1 and course.rank in range(course.workers)
 
     def begin(self) -> None:
         """Only in lockstep would steps that a rank takes alone give another result."""
@@ -44,7 +44,7 @@ class Ends:
             self._meeting.leave()
 
     def _meets(self) -> bool:
-        return self._is_declared and not self._records.worker._has_left
+        return self.is_declared and not self._records.worker._has_left
 
     def _wait_at(self, number: int, **needs: object) -> None:
         records, awaited = self._records, self._awaited
