@@ -106,7 +106,7 @@ def test_the_pytorch_adapter_asks_for_previews_only_if_told(up, monkeypatch):
             optimizer = pt.Optimizer(
                 torch.optim.SGD(model.parameters(), 1), model, worker, **options
             )
-            for batch in optimizer.steps([torch.ones(1)] * 3):
+            for batch in optimizer.steps([torch.ones(1)] * 3, resumes_itself=True):
                 model(batch).backward()
                 optimizer.step()
                 optimizer.zero_grad()
@@ -121,7 +121,7 @@ def test_the_pytorch_adapter_asks_for_rounding_only_if_told(up, monkeypatch):
         with up().connect("w") as worker:
             sgd = torch.optim.SGD(model.parameters(), 1)
             optimizer = pt.Optimizer(sgd, model, worker, **options)
-            for batch in optimizer.steps([torch.ones(1)] * 3):
+            for batch in optimizer.steps([torch.ones(1)] * 3, resumes_itself=True):
                 model(batch).backward()
                 optimizer.step()
         assert asked - {32} == set(options.values())

@@ -6,6 +6,7 @@ import signal
 import sys
 import threading
 import time
+import uuid
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -75,8 +76,8 @@ def make_model():
 
 def trainer(job):
     """Its optimizer, and what trains one batch."""
-    model = make_model()
-    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 0.1), model, paceline.connect(job))
+    model, worker = make_model(), paceline.connect(job, uuid.uuid4().hex)
+    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 0.1), model, worker)
 
     def train(_):
         optimizer.backward(model(torch.tensor(KEYS)).mean(), 1)
