@@ -1,6 +1,6 @@
 """In lockstep, two ranks leave their loops one step apart, as on a time limit. Each logs
 worker.cursor, and then meets the other outside Paceline, as in dist.barrier(). The later one's read
-waits until the job gives up on the other, which takes idle_timeout. Both cursors are right.
+waits until the job gives up on the other, which takes stuck_timeout. Both cursors are right.
 
 This is a stated limit: docs/python.md, Losing no data. The control's ranks leave at the same step.
 """
@@ -17,7 +17,9 @@ from verdict import CONTROL, conclude
 
 
 def main():
-    with paceline.local_cluster(1, replicas=1, mode="lockstep", idle_timeout=10) as job:
+    with paceline.local_cluster(
+        1, replicas=1, mode="lockstep", stuck_timeout=10, idle_timeout=600
+    ) as job:
         workers, meeting = [paceline.connect(job, f"r{i}") for i in (0, 1)], threading.Barrier(2)
         tables = [it.sparse("seen", 1) for it in workers]
 
