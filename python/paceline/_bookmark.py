@@ -40,11 +40,14 @@ class Bookmark:
 
     def read(self) -> bytes | None:
         """The job's cursor, which the script knows from now on."""
-        rollback = self.read_rollback()
-        self._cursor = self._saved_cursor()
-        self.is_used, self._rollback = True, rollback
+        while True:  # The read may wait, and a rollback come meanwhile.
+            rollback, cursor = self.position().rollback, self._saved_cursor()
+            if self.position().rollback == rollback:
+                break
+        self._cursor, self._rollback, self._asked_after = cursor, rollback, rollback
+        self.is_used = True
         self.reads += 1
-        return self._cursor
+        return cursor
 
     def note_loop(self) -> int:
         """Gives its number. The script has chosen its batches by what it has asked for."""

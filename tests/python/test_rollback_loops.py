@@ -1,6 +1,8 @@
 """What a rollback has undone of a worker's loops: those that run, and those that are over."""
 
 import random
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -30,8 +32,8 @@ class Job:
 
 
 @pytest.fixture
-def rig(up, tmp_path):
-    cluster = up(shards=1, replicas=1, patient=True)
+def rig(up, tmp_path, request):
+    cluster = up(shards=1, replicas=1, patient=True, mode=getattr(request, "param", "auto"))
     with cluster.connect("w") as worker:
         yield Job(cluster, tmp_path, worker)
 
@@ -127,6 +129,77 @@ def test_close_is_silent_if_the_script_has_seen_the_rollback_and_begun_again(rig
         rig.train([0, 1])
     rig.worker.close()
     assert rig.counts(2) == [1, 1]
+
+
+def hold_commits(rig):
+    """In lockstep, no step is saved until the worker that this gives has closed."""
+    rig.cluster.run("set", "stuck_timeout=600", "start_timeout=600")
+    return rig.cluster.connect("idler")
+
+
+@pytest.mark.parametrize("rig", ["lockstep"], indirect=True)
+def test_a_cursor_tells_of_a_rollback_that_came_while_it_waited(rig):
+    def roll_back_amid_the_wait():
+        while "idler" not in rig.cluster.status()["waiting_for"]:
+            time.sleep(0.05)
+        rig.cluster.run("restore", rig.folder / "saved", "--replace", "--undo-ended")
+
+    rig.worker.begin().push(cursor=b"0").wait()
+    rig.save()
+    rig.train([0])
+    rig.worker.begin().push(cursor=b"1").wait()
+    with hold_commits(rig), ThreadPoolExecutor() as pool:
+        ticket = rig.worker.begin().push(cursor=b"2")
+        rollback = pool.submit(roll_back_amid_the_wait)
+        assert rig.worker.cursor == b"0"
+        rollback.result()
+    assert ticket.state == "dropped"
+    rig.train([0, 1])
+    rig.worker.close()
+    assert rig.counts(2) == [1, 1]
+
+
+@pytest.mark.parametrize("rig", ["lockstep"], indirect=True)
+def test_a_cursor_that_timed_out_tells_of_no_rollback(rig):
+    rig.save()
+    rig.train([0])
+    rig.roll_back()
+    rig.worker.begin().push().wait()
+    with hold_commits(rig):
+        rig.worker.begin(timeout=0.1).push(cursor=b"1")
+        with pytest.raises(paceline.Unavailable, match="cursor"):
+            _ = rig.worker.cursor
+    rig.worker.begin().push().wait()
+    rig.train([1])
+    with pytest.raises(paceline.RolledBack, match="ended or left"):
+        rig.worker.close()
+    assert rig.counts(2) == [0, 1]
+
+
+@pytest.mark.parametrize("rig", ["lockstep"], indirect=True)
+def test_a_close_that_timed_out_tells_of_an_undone_loop_when_it_is_repeated(rig):
+    rig.save()
+    rig.train([0])
+    rig.roll_back()
+    rig.worker.begin().push().wait()
+    with hold_commits(rig):
+        rig.worker.begin().push()
+        with pytest.raises(paceline.Unavailable, match="to leave the job"):
+            rig.worker.close(timeout=3)
+    with pytest.raises(paceline.RolledBack, match="ended or left"):
+        rig.worker.close()
+
+
+def test_a_second_close_tells_of_an_undone_loop_if_the_first_told_of_a_drop(rig):
+    rig.save()
+    rig.train([0])
+    step = rig.worker.begin()
+    rig.roll_back()
+    step.push()
+    with pytest.raises(paceline.StepDropped):
+        rig.worker.close()
+    with pytest.raises(paceline.RolledBack, match="ended or left"):
+        rig.worker.close()
 
 
 @pytest.mark.parametrize("is_followed_by_another", [False, True])
