@@ -96,7 +96,8 @@ def runs_of(shape, epochs):
             return statement(words, run)
         index = next(indices)
         bodies = [[statement(word, run, epoch) for word in words] for epoch in range(epochs)]
-        return Epochs(index, bodies, "break" in words and all(it in OTHERS for it in later))
+        is_last = all(isinstance(it, str) and it in OTHERS for it in later)
+        return Epochs(index, bodies, is_last and "break" in words)
 
     def run(number, text):
         first, found = next(indices), units_of(text)
