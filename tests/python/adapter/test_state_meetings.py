@@ -5,8 +5,10 @@ import subprocess
 import sys
 import threading
 from functools import partial
+from pathlib import Path
 
 import pytest
+from programs import cluster
 from state_support import (
     ROWS,
     Stateful,
@@ -49,7 +51,6 @@ def test_a_second_launch_waits_for_its_own_ranks(job):
             for _ in optimizer.epochs("run", count):
                 train(model, optimizer, Stateful(share_of(rank)))
 
-    paceline.set_mode("async", job)
     for count in 1, 2:
         in_threads(partial(script, 0, count), partial(script, 1, count))
     assert in_job(job) == [2] * ROWS
@@ -191,3 +192,41 @@ def test_epochs_go_on_without_rank_0_only_if_any_worker_decides(job, decided_by)
 
     entered, timeout = threading.Barrier(2), 5 if decided_by == "rank 0" else None
     assert on_ranks(job, script)[1] == (3 if decided_by == "any" else 2)
+
+
+@pytest.mark.parametrize("waits", [0, 1])
+def test_a_stop_ends_the_wait_for_a_rank_whose_loop_it_has_cut_short(job, waits):
+    def script(model, optimizer, rank):
+        def run():
+            for _ in optimizer.epochs("run", 1):
+                together.wait(120)
+                if rank != waits:
+                    until_awaited(job, f"w{rank}")
+                    optimizer.worker.stop_job()
+                train(model, optimizer, items("all"))
+
+        with pytest.raises(paceline.Stopped, match="epoch 0"):
+            run()
+        together.wait(120)  # As while it saves the model.
+
+    paceline.set_mode("async", job)
+    together = threading.Barrier(2)
+    on_ranks(job, script)
+
+
+_KILLED = """
+import os, sys
+from state_support import launch
+
+with launch(sys.argv[1], rank=0) as (_, optimizer):
+    for _ in optimizer.epochs("run", 1, decided_by="any"):
+        os.kill(os.getpid(), 9)
+"""
+
+
+def test_a_verdict_does_not_await_a_killed_worker_for_the_idle_timeout(etcd):
+    with cluster.job(etcd, silent_timeout=2, idle_timeout=3600) as job:
+        killed = subprocess.run([sys.executable, "-c", _KILLED, job], cwd=Path(__file__).parent)
+        assert killed.returncode == -9
+        with launch(str(job), rank=1) as (_, optimizer):
+            assert list(optimizer.epochs("run", 1, decided_by="any", timeout=120)) == [0]

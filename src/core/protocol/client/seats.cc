@@ -11,8 +11,6 @@
 namespace paceline {
 namespace {
 
-bool IsOfAdapter(std::string_view barrier) { return barrier.starts_with(Seats::kAdapterPrefix); }
-
 bool IsCalledBack(const pb::Seat& seat) {
   return seat.stage() == pb::Seat::CALLED && seat.takes_clock();
 }

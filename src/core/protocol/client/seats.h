@@ -16,9 +16,6 @@ namespace paceline {
 // count the worker's steps.
 class Seats {
  public:
-  // The names of the PyTorch adapter's barriers begin with this.
-  static constexpr std::string_view kAdapterPrefix = "paceline.";
-
   // Asking again for the same number only changes the seat's terms.
   void Take(pb::Seat seat, uint64_t pushed);
   void Leave(std::string_view barrier, uint64_t pushed);

@@ -56,6 +56,13 @@ Usher::Death Usher::FollowDeath(const Client& client) const {
   return death;
 }
 
+bool Usher::WasKilledInAdapter(const Client& client) const {
+  const auto& seats = client.beat.worker().attendance().seats();
+  return client.quit && !seats.empty() &&
+         std::ranges::all_of(seats, IsOfAdapter, &pb::Seat::barrier) &&
+         ToSeconds(clients_.Silence(client)) > ledger_.state().settings().silent_timeout();
+}
+
 pb::Attendance::Presence Usher::Judge(const pb::WorkerRecord& record, const Client& client) const {
   // A worker that was declared dead may only be slow, and a reset connection may be made again.
   const Duration patience = FromSeconds(ledger_.state().settings().idle_timeout());
@@ -66,7 +73,8 @@ pb::Attendance::Presence Usher::Judge(const pb::WorkerRecord& record, const Clie
   const bool hangs = may_hang && death != deaths_.end() && !death->second.went_on &&
                      std::ranges::none_of(record.attendance().seats(), IsStaying) &&
                      clients_.hearing().listened() - death->second.at > patience;
-  if (hangs || (HasGone(record) && clients_.Silence(client) >= patience)) {
+  const bool is_given_up = WasKilledInAdapter(client) || clients_.Silence(client) >= patience;
+  if (hangs || (HasGone(record) && is_given_up)) {
     return pb::Attendance::GONE;
   }
   const bool cannot_answer = client.kept_out && record.state() != pb::WorkerRecord::LIVE &&

@@ -15,6 +15,11 @@ namespace paceline {
 constexpr int kMostScriptSeats = 64;
 constexpr int kMostSeats = kMostScriptSeats + 8;
 
+// The names of the PyTorch adapter's barriers begin with this.
+constexpr std::string_view kAdapterPrefix = "paceline.";
+
+inline bool IsOfAdapter(std::string_view barrier) { return barrier.starts_with(kAdapterPrefix); }
+
 inline bool IsWaiting(const pb::Seat& seat) {
   return seat.waits() && seat.stage() != pb::Seat::OPEN;
 }
