@@ -146,7 +146,8 @@ class Run:
             )
         return InvalidArgument(
             f"a live worker has {_label(other)}, and this one has {_label(self.name)}. Give all "
-            "workers of one script the same run=, and begin the next once all have ended the last"
+            "workers of one script the same run=, and begin the next once all have ended the last. "
+            "In a notebook, call optimizer.worker.close() first"
         )
 
     def _require_finished(self, runs: set[str | None]) -> None:
