@@ -16,6 +16,8 @@ Every loop loads the state, also in the first launch and after a `break`. So a r
 
 The state is saved once more after the source has run out. I first kept only the last step's. A loader that is given that yields nothing, so the second epoch over
 a named loader would have trained nothing in silence. Its state after running out begins its next epoch.
+That is not so for torchdata 0.11's `StatefulDistributedSampler`, as a later test found: it first gives the empty rest of its round, and later epochs trained nothing.
+So a map-style loader that is empty before a loop's first step is iterated once more. With persistent workers, a load lost 16 of a stream's 44 rows, so those are refused.
 
 A run that has finished a named loop skips it. To go on with whatever the source has gained, as a pass over files does, would train a loader twice if it has
 rewound itself. So a daily script gives `run=`.

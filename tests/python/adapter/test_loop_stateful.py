@@ -21,7 +21,7 @@ from state_support import (
     until_awaited,
     wrap,
 )
-from torch.utils.data import IterableDataset
+from torch.utils.data import DataLoader, IterableDataset
 
 import paceline
 
@@ -85,6 +85,34 @@ def test_a_named_source_goes_on_through_runs_whatever_comes_between(job):
         with trainer(job, run=day) as made:
             train(*made, Stateful(ALL[: 9 if day == "wednesday" else 12]), name="clicks")
     assert in_job(job) == [2] * 3 + [1] * 9
+
+
+class LateRewinding(Stateful, DataLoader):
+    """As one with a StatefulDistributedSampler, it first gives the rest of a loaded round."""
+
+    dataset = ALL
+
+    def __iter__(self):
+        has_rest = self.position < len(self.batches)
+        yield from super().__iter__()
+        self.position *= has_rest
+
+
+@pytest.mark.parametrize("crash_at", [None, 0, 11, 12])
+def test_a_loader_that_was_saved_at_its_end_begins_its_next_epoch(job, crash_at):
+    for crashes in True, False:
+        with trainer(job) as (model, optimizer):
+            loader = LateRewinding(ALL)
+            for epoch in optimizer.epochs("run", 3):
+                for count, batch in enumerate(optimizer.steps(loader, name="clicks")):
+                    if crashes and (epoch, count) == (1, crash_at):
+                        raise Crash
+                    model(batch).backward()
+                    optimizer.step()
+                    if crashes and (epoch, count + 1) == (1, crash_at):
+                        optimizer.ticket.wait()
+                        raise Crash
+    assert in_job(job) == [3] * ROWS
 
 
 def test_a_run_that_has_finished_a_source_skips_it_aloud(job, caplog):
@@ -185,6 +213,10 @@ class Stream(IterableDataset):
         return iter(ALL)
 
 
+class StatefulStream(Stateful, IterableDataset):
+    pass
+
+
 class Big(Stateful):
     def state_dict(self):
         return {"noise": os.urandom(20_000).hex()}
@@ -204,6 +236,7 @@ def with_attributes(**attributes):
     ("source", "who", "advice"),
     [
         (with_attributes(dataset=Stream()), {}, "give the IterableDataset state_dict"),
+        (with_attributes(dataset=StatefulStream(ALL), persistent_workers=True), {}, "persistent"),
         (with_attributes(num_workers=2, in_order=False), {}, "in_order=True"),
         (Big(ALL), {}, "Keep a seed and a position"),
         (Unreadable(ALL), {}, "weights_only"),

@@ -63,7 +63,8 @@ class PassCounter:
         if first != limit:
             raise InvalidArgument(
                 f"{loop} began with limit={first}, and this worker has limit={limit}. To go on, "
-                "launch it as it began. For another limit, give a new name as Optimizer(..., run=)"
+                "launch it as it began. For another limit, write Optimizer(..., run=NEW_NAME, "
+                "takes_over=True), and for a Pass also if_begun='continue'"
             )
         return int(until)
 

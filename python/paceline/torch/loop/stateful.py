@@ -7,7 +7,7 @@ import zlib
 from collections.abc import Iterator
 from typing import Any
 
-from torch.utils.data import IterableDataset
+from torch.utils.data import DataLoader, IterableDataset
 
 from paceline._conditions import Atom, Condition
 from paceline._errors import InvalidArgument
@@ -27,6 +27,11 @@ def require_restorable(source: Any, course: Course) -> None:
         raise InvalidArgument(
             "give the IterableDataset state_dict() and load_state_dict(). Without them a "
             "StatefulDataLoader skips batches at its second restart"
+        )
+    if isinstance(data, IterableDataset) and getattr(source, "persistent_workers", False):
+        raise InvalidArgument(
+            "write persistent_workers=False. Otherwise a StatefulDataLoader over an "
+            "IterableDataset loses what its workers have fetched ahead when its state is loaded"
         )
     if getattr(source, "num_workers", 0) and not getattr(source, "in_order", True):
         raise InvalidArgument("a loader's state is right only with in_order=True")
@@ -93,7 +98,8 @@ class Stateful(Iterator[tuple[Any, bytes]]):
             records.put(self._state, _as_text(first))
         else:
             self._source.load_state_dict(decode(zlib.decompress(base64.b64decode(saved))))
-        self._batches = iter(self._source)
+        has_step = (self._worker.cursor or b"").startswith(self._tag.encode())
+        self._batches = iter(self._source) if has_step else _next_round_of(self._source)
 
     def __next__(self) -> tuple[Any, bytes]:
         had_failed, self._has_failed = self._has_failed, True
@@ -166,6 +172,20 @@ class Stateful(Iterator[tuple[Any, bytes]]):
 
     def _end_of(self, rank: int) -> str:
         return f"end of {self._label} in {self._place} on rank {rank}"
+
+
+def _next_round_of(source: Any) -> Iterator[Any]:
+    """A sampler that was saved at its end may first give the rest of that round, which is empty.
+
+    torchdata's StatefulDistributedSampler does. Other sources may have empty rounds of their own.
+    """
+    is_empty = True
+    for batch in source:
+        is_empty = False
+        yield batch
+    has_sampler = isinstance(source, DataLoader) and not isinstance(source.dataset, IterableDataset)
+    if is_empty and has_sampler:
+        yield from source
 
 
 def _as_text(state: bytes) -> str:
