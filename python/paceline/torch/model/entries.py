@@ -16,7 +16,6 @@ from paceline.torch.model.encoding import decode, encode, require_readable
 from paceline.torch.model.slots import Entry, Slot
 from paceline.torch.model.stored import TABLE, Shape
 from paceline.torch.tables.devices import differing
-from paceline.torch.tables.intercept import plain
 
 # Up to release 0.7.0 steps changed entries, and a record could name the one that had the value.
 _ELSEWHERE = b">"
@@ -106,10 +105,6 @@ class Entries:
 
     def atoms(self, names: Collection[str]) -> list[Atom]:
         return [atom_of(name, self._entries[name].get()) for name in names]
-
-    def encoded_changes(self) -> dict[str, bytes]:
-        with plain():
-            return {name: encode(self._entries[name].get()) for name in self.changed()}
 
     def _now(self, name: str, copy: bool = False) -> Tensor | bytes:
         """In the form that is quickest to compare."""
