@@ -200,7 +200,7 @@ def test_old_epochs_are_refused_and_a_run_does_the_rest(
     job, restore, release, story, script, make, finished
 ):
     restore(story, release)
-    error = refused(job, f"finished {finished}.*run=NAME", script, make=make)
+    error = refused(job, f"finished {finished}.*run=NAME.*add {finished} ", script, make=make)
     for _ in range(2):
         rest = partial(script, first=error.finished, state=copy.deepcopy(error.state))
         assert_close(on_job(job, rest, make=make, run="rest"), in_pytorch(script, make=make))
