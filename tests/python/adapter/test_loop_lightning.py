@@ -26,6 +26,8 @@ pytestmark = pytest.mark.filterwarnings("ignore")
 
 
 class Module(light.LightningModule):
+    frequency = 1
+
     def __init__(self, worker, interval="step", loader=None, loop=None, **options):
         super().__init__()
         self.model, self.losses, self.interval = Model(), [], interval
@@ -37,7 +39,8 @@ class Module(light.LightningModule):
 
     def configure_optimizers(self):
         self.decay = torch.optim.lr_scheduler.ExponentialLR(self.optimizer, 0.8)
-        return [self.optimizer], [{"scheduler": self.decay, "interval": self.interval}]
+        when = {"interval": self.interval, "frequency": self.frequency}
+        return [self.optimizer], [{"scheduler": self.decay} | when]
 
     def train_dataloader(self):
         if self.worker is None:
@@ -85,6 +88,23 @@ class Skipping(Module):
         return self.worker and self.optimizers().skip()
 
 
+class Editing(Module):
+    def on_train_epoch_end(self):
+        name = f"decay {self.current_epoch}"
+        with torch.no_grad() if self.worker is None else self.optimizer.editing(name):
+            self.model.user.weight.data.mul_(0.5)
+
+
+class Replaying(Module):
+    def on_train_epoch_end(self):
+        replay = DataLoader(IDS[:10], 5)
+        self.optimizer.zero_grad()
+        for ids in replay if self.worker is None else self.optimizer.steps(replay):
+            loss_of(self.model, ids).backward()
+            self.optimizer.step()
+            self.optimizer.zero_grad()
+
+
 class Stateful(DataLoader):
     def state_dict(self):
         return {}
@@ -117,11 +137,14 @@ class Judged(Module):
         (Module, "epoch", {"limit_train_batches": 1}),
         (Module, "step", {"val_check_interval": 2}),
         (Skipping, "step", {}),
+        (Editing, "step", {}),
+        (Replaying, "epoch", {}),
         (Judged, "epoch", {"max_epochs": 4}),
     ],
 )
 def test_it_trains_and_validates_as_alone(worker, kind, interval, limits):
-    ours, theirs = kind(worker, interval).fit(**limits), kind(None, interval).fit(**limits)
+    ours = kind(worker, interval, run="day").fit(**limits)
+    theirs = kind(None, interval).fit(**limits)
     assert len(theirs.losses) > 1
     assert ours.global_step == theirs.global_step
     assert_close(ours.losses, theirs.losses)
@@ -149,6 +172,21 @@ def test_what_its_counters_cannot_follow_is_refused(worker, fault, kind, options
     assert module.optimizer.ticket is None
 
 
+def test_a_scheduler_by_step_must_be_given(worker):
+    with pytest.raises(paceline.InvalidArgument, match="scheduler=it"):
+        Module(worker, loop={"scheduler": None}).fit()
+
+
+@pytest.mark.parametrize(("interval", "frequency"), [("epoch", 1), ("step", 2)])
+def test_no_other_scheduler_may_be_given(worker, interval, frequency):
+    module = Module(worker, interval)
+    module.frequency = frequency
+    module.train_dataloader = lambda: module.optimizer.steps(module.loader, scheduler=module.decay)
+    with pytest.raises(paceline.InvalidArgument, match=r"out of scheduler=.*no frequency"):
+        module.fit()
+    assert module.optimizer.ticket is None
+
+
 def test_a_resume_from_its_checkpoint_is_refused(worker, tmp_path):
     Module(None).fit(max_epochs=1).trainer.save_checkpoint(tmp_path / "saved")
     module = Module(worker)
@@ -161,7 +199,8 @@ def test_a_resume_from_its_checkpoint_is_refused(worker, tmp_path):
 def test_a_second_launch_is_refused(job):
     with paceline.connect(job, "w") as worker:
         first = Module(worker).fit()
-    with paceline.connect(job, "w") as worker, pytest.raises(paceline.InvalidArgument):
+    refusal = pytest.raises(paceline.InvalidArgument, match=r"an earlier launch.*run=")
+    with paceline.connect(job, "w") as worker, refusal:
         Module(worker).fit()
     assert_job_has(job, Module(None).fit().model)
     assert first.global_step == 12
