@@ -36,7 +36,7 @@ any_way = pytest.mark.parametrize("way", WAYS)
 )
 def test_in_epochs_other_iterables_are_refused_before_their_first_batch(worker, batches):
     model, optimizer = wrap(worker)
-    with pytest.raises(paceline.InvalidArgument, match="shared=True"):  # noqa: PT012
+    with pytest.raises(paceline.InvalidArgument, match=r"shared=True.*state_dict"):  # noqa: PT012
         for _ in optimizer.epochs("run", 1):
             train(model, optimizer, batches)
     assert not any(in_job(worker.job))
@@ -46,7 +46,8 @@ def test_in_epochs_other_iterables_are_refused_before_their_first_batch(worker, 
 def test_a_second_launch_over_unnamed_batches_needs_another_run(job, who):
     with launch(job, **who) as made:
         train(*made, ALL, crash_at=3)
-    with launch(job, **who) as made, pytest.raises(paceline.InvalidArgument, match="run="):
+    refusal = pytest.raises(paceline.InvalidArgument, match=r"a Pass.*resumes_itself=True.*run=")
+    with launch(job, **who) as made, refusal:
         train(*made, ALL)
     with launch(job, **who, run="again") as made:
         train(*made, ALL)

@@ -9,7 +9,7 @@ from state_support import ROWS, Crash, Tally, in_job, items, launch, on_ranks, r
 
 import paceline
 
-READ = "has read the model and now trains on"
+READ = r"has read the model and now trains on.*optimizer\.epochs\(.*paused\(\).*resume=False"
 
 
 def with_buffer():

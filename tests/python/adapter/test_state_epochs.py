@@ -335,8 +335,8 @@ def test_an_epoch_is_refused_a_pass_that_was_trained_outside_epochs(job):
 
 def test_an_epoch_that_a_stop_has_cut_short_raises_and_goes_on_in_a_restart(job):
     for stops in (True, False):
-        stop = pytest.raises(paceline.Stopped) if stops else contextlib.nullcontext()
-        with launch(job) as (model, optimizer), stop:
+        stop = pytest.raises(paceline.Stopped, match=r"catch paceline\.Stopped")
+        with launch(job) as (model, optimizer), stop if stops else contextlib.nullcontext():
             for epoch in optimizer.epochs("run", 2, state := {"partial": False, "seen": []}):
                 for batch in optimizer.steps(items(f"epoch {epoch}")):
                     model(batch).backward()
