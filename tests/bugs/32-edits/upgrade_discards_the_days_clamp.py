@@ -1,7 +1,6 @@
 """A daily script passes its finished epochs(), clamps, and trains the day's pass. On the first day
 after an upgrade from 0.8.0, the clamp is discarded, or the pretraining is done again.
 
-The control has this release on both sides.
 Promise: docs/pytorch.md: an edit outside epochs is made once in each run
 Kind: lost data, in silence
 """

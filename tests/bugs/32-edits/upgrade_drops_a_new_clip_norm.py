@@ -1,7 +1,6 @@
 """A relaunch of 0.8.0's epochs adds clip_norm=0.01, which is dropped in silence. It must be
 refused, and a new run must then clip.
 
-The control has this release on both sides.
 Promise: docs/pytorch.md: a known name with other settings is refused
 Kind: wrong answer
 """

@@ -5,7 +5,6 @@ of these must be refused before the job takes anything:
   --own        in epochs(), own batches before a named edit
   --repeatable a repeatable edit at the top of a script that is amid its pass
 
-With --control this release begins the run too, if it does not refuse that.
 Kind: wrong answer
 Promise: docs/pytorch.md: a script gets one process's result, or an error that says what to write
 """
@@ -102,8 +101,7 @@ def weight(job):
 def resume(job):
     before, error = weight(job), launch(job, "second")
     print(f"the weight went from {before} to {weight(job)}. {error}")
-    is_advised = ADVICE[upgrades.VARIANT] in error or verdict.CONTROL
-    return not (error and is_advised) or weight(job) != before
+    return ADVICE[upgrades.VARIANT] not in error or weight(job) != before
 
 
 upgrades.conclude(launch, resume, release="0.8.0", archive="resumes")

@@ -1,8 +1,8 @@
 """Two Lightning ranks under torchrun, each with one device as the manual says, give steps() a plain
-DataLoader. Each rank trains every example, and the guard against that stays silent.
+DataLoader. Each would train every example, so they must be refused.
 
-A one-device Trainer never calls init_process_group, so in the documented set-up the guard is off,
-though $RANK and $WORLD_SIZE tell the adapter of the ranks. The control calls it, and is refused.
+A one-device Trainer never calls init_process_group, so only $RANK and $WORLD_SIZE tell the adapter
+of the ranks. The control calls it.
 Kind: wrong answer (each row is trained once for each rank)
 Needs: plain use
 Promise: CHANGELOG.md ("under Lightning with several ranks, a loader in steps() with a default
@@ -52,6 +52,7 @@ def script(job, folder, rank):
             trainer.fit(pt.convert(Model(worker)))
     except paceline.InvalidArgument as error:
         print("refused:", error)
+        verdict.need("DistributedSampler" in str(error), error)
 
 
 def main(folder):
@@ -59,7 +60,7 @@ def main(folder):
         forks.finish(*[forks.start(script, job, folder, rank) for rank in range(2)])
         times = paceline.observe(job).read({"rows.weight": range(8)})["rows.weight"][:, 0]
     print(f"in one epoch, the rows were trained {times.tolist()} times")
-    return bool((times > 1).any())
+    return bool(times.any())
 
 
 verdict.conclude(verdict.in_folder, main)

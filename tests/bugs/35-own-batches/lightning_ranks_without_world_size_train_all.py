@@ -46,6 +46,7 @@ def script(job, folder, rank):
             trainer.fit(pt.convert(Model(worker, rank)))
     except paceline.InvalidArgument as error:
         print("refused:", error)
+        verdict.need("DistributedSampler" in str(error), error)
 
 
 def main(folder):
@@ -53,7 +54,7 @@ def main(folder):
         forks.finish(*[forks.start(script, job, folder, rank) for rank in range(2)])
         times = paceline.observe(job).read({"rows.weight": range(8)})["rows.weight"][:, 0]
     print(f"in one epoch, the rows were trained {times.tolist()} times")
-    return bool((times > 1).any())
+    return bool(times.any())
 
 
 verdict.conclude(verdict.in_folder, main)

@@ -38,6 +38,7 @@ def main(job, scratch, control):
         launch(job, scratch / "own.pt", EPOCHS)
     except (paceline.RolledBack, paceline.InvalidArgument) as error:
         print("refused:", error)
+        verdict.need("Load nothing" in str(error), error)
         return control
     counts = paceline.observe(job).read({"0": None})["0"].tolist()
     print("times that each epoch was trained:", counts)

@@ -43,6 +43,7 @@ def launch(job, rank, seen):
                 return
             except paceline.InvalidArgument as error:
                 print("refused:", error)
+                verdict.need("loader itself" in str(error), error)
         train(6)
         seen[rank] = model.weight.item()
     worker.close()

@@ -24,6 +24,7 @@ def main(job, scratch, control):
                     optimizer.step()
         except paceline.InvalidArgument as error:
             print("refused:", error)
+            verdict.need("shared=True" in str(error), error)
     counts = paceline.observe(job).read({"0": None})["0"].tolist()
     print("times that each item was trained:", counts)
     return counts != [control] * 2

@@ -56,6 +56,7 @@ def main(job, folder, control):
         print(paceline.restore(folder / "before", job, replace=True))
     except paceline.Error as error:
         print("refused:", error)
+        verdict.need("--undo-ended" in str(error), error)
         return False
     return not paceline.observe(job).read({"seen": range(5)})["seen"].any()
 

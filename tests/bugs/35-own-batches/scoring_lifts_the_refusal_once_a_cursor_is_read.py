@@ -1,6 +1,6 @@
 """A script reads worker.cursor at its top. It trains passes, scores in steps() after each, and
 stops once the score is good. A restart would see later weights, and stop with the second pass half
-trained, so it must be refused.
+trained. The scoring loop has no name, so that restart must be refused.
 
 With --control the script does not read the cursor.
 """
@@ -38,6 +38,7 @@ def launch(job, dies, refused):
                     break
     except paceline.InvalidArgument as error:
         print("refused:", error)
+        verdict.need("batches with no name" in str(error), error)
         refused.set()
 
 
@@ -49,7 +50,7 @@ def main():
         forks.finish(forks.start(launch, job, False, refused))
         steps = paceline.observe(job).read({"w": None})["w"].item()
     print(f"one process takes 16 steps. The job has {steps}, and refused: {refused.is_set()}")
-    return steps != 16 and not refused.is_set()
+    return steps != 12 or not refused.is_set()
 
 
 verdict.conclude(main)

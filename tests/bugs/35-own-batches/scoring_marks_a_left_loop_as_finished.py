@@ -38,8 +38,8 @@ def launch(job, is_preempted):
                 break
         if not verdict.CONTROL:
             with contextlib.suppress(paceline.InvalidArgument):
-                for _ in optimizer.steps(range(2)):
-                    optimizer.skip()
+                next(optimizer.steps(range(2)))
+                verdict.need(False, "that loop is refused")
         if is_preempted:
             break
     worker.close()

@@ -13,7 +13,7 @@ import numpy as np
 
 import paceline
 
-from verdict import CONTROL, conclude
+from verdict import CONTROL, conclude, need
 
 BATCHES = 40
 
@@ -38,6 +38,7 @@ def main():
                     loop = worker.steps(batches)
                 except paceline.StepDropped as error:
                     print("refused:", error)
+                    need("Give steps()" in str(error), error)
                     return CONTROL
                 for step, batch in loop:
                     step.push({seen: ([batch], [1])}, cursor=b"%d" % loader.position)

@@ -31,6 +31,7 @@ def main(job, _, control):
         weight = launch(job, model)
     except paceline.InvalidArgument as error:
         print("refused:", error)
+        verdict.need("start=NAME" in str(error), error)
         return not control
     lines = [it.getMessage() for it in log.buffer]
     print(f"the job began from {first}, the model has {weight}, and the log {lines}")

@@ -35,7 +35,7 @@ def tower():
 
 
 def wrap(model, worker):
-    return pt.Optimizer(torch.optim.SGD(model.parameters(), lr=0.1), model, worker)
+    return pt.Optimizer(torch.optim.SGD(model.parameters(), lr=0.1), model, worker, run="day")
 
 
 def train(model, optimizer):
@@ -53,7 +53,8 @@ def pair(worker):
         with paceline.local_cluster(1, replicas=1) as job, paceline.connect(job) as other:
             wrap(nn.ModuleDict({"backbone": target, "head": nn.Linear(4, 1)}), other)
             return before, target(ids)
-    target.load_state_dict(online.state_dict())
+    if "--edit" not in sys.argv:
+        target.load_state_dict(online.state_dict())
     optimizer = wrap(nn.ModuleDict({"online": online, "target": target}), worker)
     if "--edit" in sys.argv:
         train(online, optimizer)
@@ -65,8 +66,9 @@ def pair(worker):
 def main(job, *_):
     try:
         one, other = pair(paceline.connect(job))
-    except ValueError as error:
+    except (ValueError, RuntimeError) as error:  # load_state_dict() wraps it in the latter.
         print("refused:", error)
+        verdict.need("a copy of" in str(error) or "names=" in str(error), error)
         return False
     differing = int((one != other).any(1).sum())
     print(f"{differing} of 100 rows differ, by up to {(one - other).abs().max().item():.2f}")

@@ -28,6 +28,7 @@ def main(job, _, control):
         weight = launch(job, model)
     except paceline.InvalidArgument as error:
         print("refused:", error)
+        verdict.need("start=NAME" in str(error), error)
         return False
     print("the script loaded 7, and the job has", weight)
     return weight != 7

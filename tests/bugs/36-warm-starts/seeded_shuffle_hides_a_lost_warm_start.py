@@ -33,6 +33,7 @@ def main(job, *_):
         weight = launch(job, 7.0, 1000, "")
     except paceline.InvalidArgument as error:
         print("refused:", error)
+        verdict.need("start=NAME" in str(error), error)
         return False
     print("the script wrote 7, and the job has", weight)
     return weight != 7

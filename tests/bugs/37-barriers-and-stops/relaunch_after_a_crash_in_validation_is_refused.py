@@ -8,9 +8,6 @@ right, and all settings are the defaults. With --control nobody crashes. In 0.8.
 Kind: false refusal
 Needs: ordinary fault
 Promise: A45, docs/pytorch.md: epochs() goes on at the unfinished epoch after a restart. L56.
-Cause: src/core/protocol/ledger/meetings.cc, DescribeStandoff, takes a killed worker's seat for one
-  that stays, until `idle_timeout`. Here it is the seat of torch/state/collectives.py, whose number
-  counts the last launch's collectives, so each new rank is behind it.
 """
 
 import os

@@ -7,9 +7,6 @@ dist.barrier() takes the place of that call. With --control there is neither.
 Kind: hang, and a regression: d573471f returns at once
 Needs: plain use (saving or scoring after the job has ended, as after `with local_cluster()`)
 Promise: docs/pytorch.md, rule 5: "Outside a batch, the model stands still at one version"
-Cause: LateSteps.catch_up in python/paceline/torch/model/late_steps.py takes any change of the list
-  of counts for a collective, also its becoming empty, and Mirror._move_to_newest waits for a job
-  that is gone.
 """
 
 # Variants: --barrier

@@ -40,6 +40,7 @@ def train(job, rank, ranks, workers):
                     optimizer.step()
         except paceline.InvalidArgument as error:
             print("refused:", error, flush=True)
+            verdict.need("Optimizer(workers=)" in str(error), error)
             os._exit(REFUSED)
 
 

@@ -69,6 +69,7 @@ if sys.argv[1:2] == ["rank"]:
         rank(sys.argv[2], Path(sys.argv[3]), float(sys.argv[4]), int(sys.argv[5]))
     except paceline.InvalidArgument as error:
         print("refused:", error)
+        verdict.need("as it began" in str(error), error)
         sys.exit(REFUSED)
 else:
     verdict.conclude(verdict.on_cluster, main)

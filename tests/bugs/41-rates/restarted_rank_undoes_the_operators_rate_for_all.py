@@ -89,6 +89,7 @@ if sys.argv[1:2] == ["rank"]:
         rank(sys.argv[2], Path(sys.argv[3]), float(sys.argv[4]), int(sys.argv[5]))
     except paceline.InvalidArgument as error:
         print("refused:", error)
+        verdict.need("`paceline lr" in str(error), error)
         sys.exit(REFUSED)
 else:
     verdict.conclude(verdict.in_folder, main)

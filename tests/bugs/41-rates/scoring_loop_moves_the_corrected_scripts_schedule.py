@@ -6,9 +6,8 @@ Promise: only the loops that have a scheduler move it
 Kind: wrong answer
 """
 
-import contextlib
-
 import torch
+from one_weight import is_refused
 from rated import train
 
 import paceline
@@ -32,9 +31,8 @@ def script(job, told):
 
 
 def main(job, _, control):
-    if not control:
-        with contextlib.suppress(paceline.InvalidArgument):
-            script(job, None)
+    if not (control or is_refused("scheduler=[]", script, job, None)):
+        return True
     print("the corrected script trains at", rates := script(job, []))
     return rates[-1:] != [0.5]
 

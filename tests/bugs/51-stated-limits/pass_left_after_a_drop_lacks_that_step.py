@@ -22,8 +22,9 @@ def main():
                 if not CONTROL:
                     subprocess.run(["paceline", "evict", "w", "--job", job], check=True)
                 step.push({seen: (items, np.ones(len(items)))})
-        except paceline.StepDropped:
-            return False
+        except paceline.StepDropped as error:
+            print("raised:", error)
+            return CONTROL or "back in the pass" not in str(error)
         return not paceline.observe(job).read({"seen": items})["seen"].all()
 
 

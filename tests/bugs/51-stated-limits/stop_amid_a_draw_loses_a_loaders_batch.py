@@ -7,7 +7,7 @@ That loop must be refused.
 
 import paceline
 
-from verdict import CONTROL, conclude
+from verdict import CONTROL, conclude, need
 
 BATCHES = 10
 
@@ -38,6 +38,7 @@ def main():
                 worker.clear_stop()
         except paceline.StepDropped as error:
             print("refused:", error)
+            need("iter(batches)" in str(error), error)
             return CONTROL
         print("trained:", trained)
         return set(trained) != set(range(BATCHES))

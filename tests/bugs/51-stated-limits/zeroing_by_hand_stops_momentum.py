@@ -33,6 +33,7 @@ def main():
             ours = train(worker, verdict.CONTROL)
         except paceline.InvalidArgument as error:
             print("refused:", error)
+            verdict.need("zero_grad()" in str(error), error)
             return verdict.CONTROL
     theirs = train(None, verdict.CONTROL)
     print(f"PyTorch: {theirs}; the job: {ours}")
