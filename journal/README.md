@@ -109,6 +109,7 @@ The first three tell of the adapter up to 0.7.0, which guessed.
 ## Being told, in 0.10.0
 
 - [Runs, verdicts and reads: the adapter is told what it used to guess](adapter-runs-and-verdicts.md)
+- [The tests that changed in 0.10.0](changed-tests-0.10.0.md)
 - [A fleet is declared, and a count of zero is a count](declared-fleets.md)
 - [A pass promises files and appends, and stops at anything else](files-and-tables-are-told.md)
 - [The next N steps of a long pass](limited-loops.md)
