@@ -36,7 +36,7 @@ def push(step, table, key):
     return step.push({table: ([key], [[1]])}, cursor=b"after %d" % key if CURSORS else None)
 
 
-def train_in_torch(job, name, keys, saved=None):
+def train_in_torch(job, name, run, keys, saved=None):
     import torch
 
     from paceline.torch import Optimizer
@@ -44,7 +44,9 @@ def train_in_torch(job, name, keys, saved=None):
     model = torch.nn.Linear(BATCHES + 1, 1, bias=False)  # A weight for each batch.
     torch.nn.init.zeros_(model.weight)
     with paceline.connect(job, name) as worker:
-        optimizer = Optimizer(torch.optim.SGD(model.parameters(), lr=1), model, worker, rank=0)
+        optimizer = Optimizer(
+            torch.optim.SGD(model.parameters(), lr=1), model, worker, rank=0, run=run
+        )
         for key in optimizer.steps(keys):
             (-model.weight[0, key]).backward()
             optimizer.step()
@@ -57,12 +59,15 @@ def train_in_torch(job, name, keys, saved=None):
 
 def in_torch(saved):
     with paceline.local_cluster(shards=2) as job:
-        train_in_torch(job, "other" if CONTROL else "rank0", [BATCHES] * 200)
+        train_in_torch(job, "other" if CONTROL else "rank0", "yesterday", [BATCHES] * 200)
         paceline.checkpoint(saved, job)
     with paceline.local_cluster(shards=2) as job:
         try:
-            untrained = int((train_in_torch(job, "rank0", list(range(BATCHES)), saved) == 0).sum())
-        except paceline.RolledBack:
+            untrained = int(
+                (train_in_torch(job, "rank0", "today", list(range(BATCHES)), saved) == 0).sum()
+            )
+        except paceline.RolledBack as error:
+            print("the loop says so:", error)
             return False
     print(f"the loop ended with no error; {untrained} of {BATCHES} batches are untrained")
     return untrained > 0
