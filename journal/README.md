@@ -125,6 +125,7 @@ The first three tell of the adapter up to 0.7.0, which guessed.
 - [The trainer is told its columns and its decimal mark](the-trainer-is-told-its-columns.md)
 - [A schedule is told, and follows the run's steps](told-schedules.md)
 - [Outdated and served weights, without patching PyTorch](weights-without-patched-kernels.md)
+- [Keeping the best model in a file](best-model-files.md)
 
 ## The fixes of 0.9.0
 
