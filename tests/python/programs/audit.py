@@ -27,7 +27,13 @@ class Push(NamedTuple):
     loop: int  # Its statement's index.
     batches: list  # Each a list of items.
     rate: float  # Of the first group, as the script saw it.
+    misuse: str | None  # What its launch had changed.
     follows: list | None  # Outside lockstep: the pushes that the job had as its loop began here.
+
+
+def as_trained(program, pushes):
+    """The program of the launch that last trained these. A new loop may have another limit."""
+    return program.as_relaunched(pushes[-1].misuse if pushes else None)
 
 
 class File(NamedTuple):
@@ -74,7 +80,8 @@ class Audit:
 
         def pushing(step, updates=None, **options):
             if self._batches:
-                number, work = next(self._numbers), (self._loop, self._batches, self._rate)
+                number = next(self._numbers)
+                work = self._loop, self._batches, self._rate, self._launch.misuse
                 record = Push(number, step.clock, self._launch.rank, *work, self._follows)
                 self._append("pushes", record)
                 updates = _with_row(updates, number)

@@ -28,7 +28,6 @@ def check(program, etcd, evidence):
         except Refused as refusal:
             return str(refusal)
         assert not program.must_be_refused, "it was not refused"
-        program = program.as_relaunched(endings[-1].misuse)
         assert fleet.has_struck or not program.breach, "the script never came to its breach"
         with paceline.observe(job) as observer, observer.snapshot() as snapshot:
             rounds, in_job = audit.saved_rounds(snapshot, folder), _weights_in(snapshot, program)

@@ -4,6 +4,7 @@ import itertools
 from collections import Counter, defaultdict
 
 from programs import data
+from programs.audit import as_trained
 from programs.shape import OWN_LOOPS
 
 
@@ -19,7 +20,9 @@ def check_rounds(program, rounds, loops_by_run, endings):
             own = [push for push in pushes if push.loop == loop.index]
             items = Counter(item for push in own for batch in push.batches for item in batch)
             before = earlier[data.name_of(loop)]
-            _check_items(program, loop, len(own), items, before, ending.is_cut_short)
+            _check_items(
+                as_trained(program, own), loop, len(own), items, before, ending.is_cut_short
+            )
             before.update(items)
             if _is_undisturbed(program, loop):
                 _check_rounds_are_ddps(program, loop, rounds)
