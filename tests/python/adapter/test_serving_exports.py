@@ -7,6 +7,7 @@ import torch
 from safetensors.torch import load_file
 from tables_support import IDS, Table, loop, sgd, train
 from torch import nn
+from torch.fx.experimental.proxy_tensor import make_fx
 from torch.nn import functional
 from torch.testing import assert_close
 
@@ -274,3 +275,19 @@ def test_a_meta_table_is_served_without_convert(worker, tmp_path, table):
         reader = fill(served, source)
         assert_close(served.eval()(SOME_UNSEEN), model.eval()(SOME_UNSEEN))
     reader.close()
+
+
+@pytest.mark.parametrize("connect", [pt.attach, pt.follow])
+@pytest.mark.parametrize("part", [slice(None), 0])
+@pytest.mark.parametrize(
+    "trace", [lambda it: torch.export.export(it, (IDS,)), lambda it: make_fx(it)(IDS)]
+)
+def test_a_connected_table_is_not_traced(worker, connect, part, trace):
+    """The program would have no rows once it is saved, or only those of its example."""
+    trained, served = (nn.Sequential(nn.Embedding(9, 2), nn.Linear(2, 1)) for _ in range(2))
+    pt.Optimizer(sgd(trained), pt.convert(trained), worker)
+    with connect(served, worker.job).snapshot():
+        for model in trained, served:
+            with pytest.raises(paceline.Error, match=r"paceline\.export\(path\)"):
+                trace(model[part])
+        assert_close(served(IDS), trained(IDS))

@@ -118,6 +118,11 @@ def test_an_id_beyond_the_table_is_refused_by_every_lookup(worker):
             LOOKUPS[how](model)
 
 
+def test_a_truth_value_is_no_column(worker):
+    model, _ = wrap(worker, nn.Embedding(5, 3))
+    assert_close(model.weight[IDS, True], model.weight.detach()[IDS, True])
+
+
 def test_repeated_ids_do_not_count_towards_the_limit_of_a_step(worker):
     ids = torch.arange(2**14 + 2).remainder(3) - 1  # With rows of 64 KiB, just over 1 GiB.
     model, optimizer = wrap(worker, Table(2**14, init=paceline.Constant(1)), lr=1)

@@ -324,6 +324,8 @@ def test_a_tensor_cannot_take_the_memory_that_a_table_lacks(worker):
     for table in model.weight, pt.EmbeddingCollection({"a": 2}).weight:
         with pytest.raises(RuntimeError, match="incompatible tensor type"):
             other.data = table
+        with pytest.raises(RuntimeError, match="data pointer"):
+            torch.utils.dlpack.to_dlpack(table)
     other.data = model.weight.detach()
     assert other.equal(model(torch.arange(4)))
 

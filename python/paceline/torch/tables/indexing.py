@@ -30,7 +30,8 @@ def indexed(
         if isinstance(first, (list, np.ndarray)):
             first = _as_ids(first)
         are_columns = len(columns) < 2 and all(
-            it is ... or isinstance(it, (slice, int)) for it in columns
+            it is ... or (isinstance(it, (slice, int)) and not isinstance(it, bool))
+            for it in columns
         )
         if _are_ids(first) and first.dim() and are_columns:
             rows = look_up(first.long() + count * (first < 0))

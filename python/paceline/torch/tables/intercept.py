@@ -6,6 +6,7 @@ from typing import Any, TypeVar, cast
 
 import torch
 from torch import Tensor
+from torch.fx.experimental.proxy_tensor import get_proxy_mode
 
 from paceline._errors import Error
 
@@ -22,6 +23,10 @@ METADATA = frozenset(
     | {"__hash__", "_base", "_has_compatible_shallow_copy_type", "_is_view", "_version"}
 )
 CASTS = frozenset({"bfloat16", "cpu", "cuda", "double", "float", "half", "to"})
+TRACING_ADVICE = (
+    "Write paceline.export(path), fill a fresh model with paceline.torch.load, and trace or export "
+    "that one"
+)
 
 
 def name_of(function: Any) -> str:
@@ -66,11 +71,8 @@ def is_tracing() -> bool:
 
 
 def refuse_tracing() -> None:
-    if is_tracing():
-        raise Error(
-            "a trace would keep only the rows of its example. Write paceline.export(path), fill a "
-            "fresh model with paceline.torch.load, and trace or export that one"
-        )
+    if is_tracing() or get_proxy_mode() is not None:
+        raise Error(f"a trace would keep only the rows of its example. {TRACING_ADVICE}")
 
 
 def substitute(value: Any, replace: Callable[[Tensor], Any]) -> Any:
