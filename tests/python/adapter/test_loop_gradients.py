@@ -2,6 +2,7 @@
 
 import copy
 import pickle
+from contextlib import nullcontext
 from functools import partial
 
 import pytest
@@ -404,3 +405,33 @@ def test_zeros_that_momentum_would_go_on_with_are_refused(worker, clear, freezes
     with pytest.raises(paceline.InvalidArgument, match="the optimizer's or the model's zero_grad"):
         heads(model, optimizer, clear, freezes)
     assert optimizer.clock == 1
+
+
+class Row(nn.Embedding):
+    def forward(self, ones):
+        return super().forward(ones.long())
+
+
+@pytest.mark.parametrize("first", [nn.Linear, Row])
+@pytest.mark.parametrize("how", ["optimizer", "model", "in place"])
+def test_zeros_that_would_decay_adagrads_rate_are_refused(worker, first, how):
+    model = pt.convert(nn.ModuleList([first(2, 1), nn.Linear(2, 1)]))
+    optimizer = pt.Optimizer(torch.optim.Adagrad(model.parameters(), lr_decay=0.5), model, worker)
+    is_refused = how == "in place"
+    with pytest.raises(paceline.InvalidArgument, match="lr_decay") if is_refused else nullcontext():
+        heads(model, optimizer, CLEARINGS[how])
+    assert optimizer.clock == (1 if is_refused else 2)
+
+
+@pytest.mark.parametrize("how", ["optimizer", "model"])
+def test_clearing_only_a_table_after_two_parts_of_a_batch_is_refused(worker, how):
+    model = pt.convert(Row(2, 1))
+    optimizer = pt.Optimizer(sgd(model), model, worker)
+    for ones in optimizer.steps([torch.ones(2)]):
+        for _ in range(2):
+            optimizer.backward(model(ones).mean(), 2, new_examples=True)
+        CLEARINGS[how](model, optimizer)
+        optimizer.backward(model(ones).mean(), 2)
+        with pytest.raises(paceline.InvalidArgument, match="before the first part"):
+            optimizer.step()
+        optimizer.skip()

@@ -38,7 +38,8 @@ class Zeros:
                     f"this step has no gradient for {name}. If that was zeroed by hand or with "
                     f"set_to_none=False, {cause} would move it in PyTorch, and does not here. To "
                     "leave it alone, call the optimizer's or the model's zero_grad() in each "
-                    "batch. To move it, add 0 * parameter.sum() to the loss"
+                    "batch, and not that of the optimizer that you have wrapped. To move it, add "
+                    "0 * parameter.sum() to the loss"
                 )
         self._kept |= tables.intersection(self._names.values())
 
