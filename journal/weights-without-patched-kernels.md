@@ -29,6 +29,8 @@ The fallback does what the subclass does: it loads a trainer's weights, and refu
   They now have the meta device's keys, so PyTorch refuses that by itself, though in its own words.
 - **Turning `__torch_dispatch__` off while keys are changed.** A signal's handler that saved the model ran inside that block, read a table that had no memory, and crashed.
   The test that raises a signal at every 41st line found it. Nothing turns it off now, and a table has one element of real memory.
+- **Leaving that element open.** `torch.export.save` and `to_dlpack` take a tensor's memory with no operator, and so gave zeros or noise where 0.9.0 had raised.
+  An outside test found it by saving the program of a followed model. The memory's pointer now raises, and `torch.export` refuses a connected table at its entry.
 
 ## Served models
 
