@@ -121,3 +121,20 @@ def test_one_worker_stops_every_kind_of_loop(up, mode):
         assert not worker.stopped
         train(worker, 1)
     assert_array_equal(cluster.observe("t"), [np.sum(pushes) + 1])
+
+
+@pytest.mark.parametrize("has_stopped", [False, True])
+def test_a_rank_that_waits_at_a_barrier_does_not_hold_anothers_cursor(up, has_stopped):
+    cluster = up(mode="lockstep", shards=1, replicas=1, patient=True, **PATIENT)
+    cluster.run("set", "start_timeout=600")
+    a, b = pair(cluster)
+    with ThreadPoolExecutor() as pool, b, a:
+        for number in (0, 1):
+            list(pool.map(paceline.Worker.barrier, (a, b), ("met", "met"), (number, number)))
+        a.begin(timeout=60).push({"t": [1]}, cursor=b"1")
+        if has_stopped:
+            b.stop_job()
+        waiting = pool.submit(b.barrier, "met", 2)
+        assert a.cursor == b"1"
+        a.barrier("met", 2)
+        waiting.result()
