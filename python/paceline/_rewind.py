@@ -21,15 +21,20 @@ class Rewinder:
         self._trained_below = bookmark.history.pushed or saved  # It begins after pending steps too.
         self.is_lost = bookmark.was_moved()  # The batches were chosen by a cursor that is undone.
         self.used = 0
+        self._saved_end = 0  # Of its own last saved step.
         self._clocks, self._counts = array("q", [self._trained_below]), array("q", [0])
 
     def note_saved(self, step: Step, used: int) -> None:
         """`used` counts the batches up to the step's last."""
         self.used = max(self.used, used)
-        self._trained_below = step.clock + 1
+        self._trained_below = self._saved_end = step.clock + 1
         if self._may_index:
             self._clocks.append(self._trained_below)
             self._counts.append(self.used)
+
+    def forget_drops(self) -> None:
+        """Once no step is on its way. A rollback can undo only those that were saved."""
+        self._bookmark.ends.take_back(self.loop, self._saved_end)
 
     def is_due(self) -> bool:
         return self.is_lost or self._bookmark.position().rollback != self._rollback
@@ -61,7 +66,8 @@ class Rewinder:
                 "in a stream, catch this error and ask the same iterator again"
             )
         self.used = self._counts[place]
-        self._bookmark.ends.take_back(self.loop, self._clocks[place] if place else 0)
+        self._saved_end = self._clocks[place] if place else 0
+        self._bookmark.ends.take_back(self.loop, self._saved_end)
         return islice(sequence, self.used, None)
 
 

@@ -3,6 +3,7 @@
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -119,6 +120,24 @@ def test_close_is_silent_if_the_checkpoint_has_all_loops(rig):
     rig.roll_back()
     rig.worker.close()
     assert rig.counts(3) == [1, 1, 0]
+
+
+@pytest.mark.parametrize("is_saved_step_undone", [False, True])
+def test_a_drop_before_a_stop_is_no_step_for_a_rollback_to_undo(rig, is_saved_step_undone):
+    rig.save("before")
+    for step, batch in rig.worker.steps(range(3)):
+        if batch == 1:
+            rig.cluster.run("evict", "w")
+            rig.worker.stop_job()
+        ticket = step.push({"seen": ([batch], [1])})
+        if batch == 0:
+            ticket.wait()
+    assert ticket.state == "dropped"
+    rig.save("after")
+    rig.roll_back("before" if is_saved_step_undone else "after")
+    with pytest.raises(paceline.RolledBack) if is_saved_step_undone else nullcontext():
+        rig.worker.close()
+    assert rig.counts(2) == [0 if is_saved_step_undone else 1, 0]
 
 
 def test_close_is_silent_if_the_script_has_seen_the_rollback_and_begun_again(rig):
