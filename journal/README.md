@@ -88,6 +88,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Named edits, and the state of epochs](adapter-edits-and-epochs.md)
 - [Random programs against plain PyTorch](adapter-programs.md)
 - [Why the random programs failed by chance](programs-by-chance.md)
+- [Programs drawn from the contract's grammar](programs-from-the-grammar.md)
 - [The contract, tried from outside](adapter-from-outside.md)
 - Where the old scripts went: [loops and schedules](adapter-bugs-loop.md), [tables](adapter-bugs-tables.md), [starts, edits and epochs](adapter-bugs-state.md)
 
