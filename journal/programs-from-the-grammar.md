@@ -32,7 +32,7 @@ estimate would need a model of the adapter's calls, and edits and verdicts would
 removed. If another stands behind it, that goes too, until the program fails. Edits by text were the alternative: after one rewrite of the adapter,
 27 of the 52 no longer matched. They remain for mechanisms that are no refusals.
 
-Seven refusals gave no wrong number in their program once they were removed: for example, a second run's `Pass` was then simply trained again. They
+Seven refusals have no program that gives a wrong number once they are removed: for example, a second run's `Pass` was then simply trained again. They
 guard against what the script may have *meant*, which no replay knows. Their programs say `must_be_refused`, so those mutants only show that the refusal
 is tested. The same holds for most breaches.
 
@@ -44,7 +44,14 @@ every eighth, from an offset that differs by program.
 
 ## What they found
 
-FOUND
+| finding | how often | outcome |
+|---|---|---|
+| A restarted rank 0 replaced the starting weights after a verdict had been committed on them. `state` was of one model, and training of another. Silent | 1 of 70 seeds of a shape that begins with a baseline | [The start is final now](the-start-is-final.md) |
+| The same replacement hung a job for good, if another rank committed an edit in its middle | Legal seed 74, once | Likewise |
+| A read after a source that resumes itself was free, though such a script may be launched again. The restart saved later weights. Silent | 1 of 300 illegal seeds | Refused now, and a mutant |
+| Two workers that began a run together read one record of an atomic write, and not yet the other: a `KeyError` | 3 of about 700 seeds | Mended, and not seen again |
+| With `resume=False`, a late worker with no rank or name is refused as a second launch | Legal seeds 14 and 112 | A limit, and the error says what to write. Such workers are drawn with names |
+| With `resumes_itself=True`, a declared rank that is alive but late is not awaited. The epoch is committed without it, and its batches are never trained. Silent | Legal seeds 356, 454, 548 and 551 | **Open** at c8cc6123. `plain shape='( itself judge )' epochs=1 workers=2 fault=late percent=90` shows it |
 
 ## Where the test was wrong
 
@@ -54,13 +61,29 @@ FOUND
   the rounding open, and both are the same in every launch.
 - With `resume=False`, a second loop over a shared loader begins again, as in PyTorch. I had expected it to go on.
 - Ranks do not await a dead one at the end of a source that resumes itself, so a verdict may lack that rank's batches. Nothing is promised of such a
-  source. With several ranks it is now drawn only where nobody dies.
+  source. With several ranks it is now drawn only where nobody dies. If the open finding is mended by awaiting every declared rank, draw it everywhere again.
+- A relaunch may give a *new* loop another limit or `accumulate`. I had held the whole run to the relaunch's.
+- A second loop over a source with no name begins it again. And a `break` in place of a batch's step rightly gives that batch back.
 - Thirteen of the first 26 mutants of refusals survived. Most kills came before the first step was saved, since I had counted points, and a loop's
   beginning has many.
 
 ## The runs
 
-RUNS
+The goal was 2,000 seeds of each generator on the finished adapter. **It was not reached:** the machine was three to six times overloaded. These ran, on
+adapters that differ from the finished one by a few late fixes:
+
+| generator | seeds | commit | failed |
+|---|---|---|---|
+| Legal | 190, from 0 | 99cd863c | 2, the workers with no names |
+| Legal | 386, from 188 | 61d29209 | 4, the late rank |
+| Illegal | 159, from 0 | 99cd863c | None |
+| Illegal | 260, from 159 | 61d29209 | 2, both the test's own |
+| Crash points | 30 programs, every eighth write: 257 crashes | 3b2d60a1 | None |
+| Breaches | 50, twice | c8cc6123 and 931f47e3 | The same 2, both the test's own |
+| Mutants | 94: 28 refusals by program, 47 by breach, and 19 mechanisms | 61d29209 and d89ed9f4, in parts | None |
+
+Of those 419 illegal programs, 200 were refused. Every write was swept for only six programs of one shape, 420 crashes in all, and on an unfinished
+adapter. None failed. About 1,000 legal and 370 illegal seeds ran while the adapter was being written.
 
 ## What they cannot see
 

@@ -38,6 +38,7 @@ _EVERY_BREACH = {
     "items": 64,
     "epochs": 3,
     "decided_by": "rank 0",
+    "suspends": False,  # A `break` may follow a batch that has no step.
 }
 # In each, every worker comes to each place often enough.
 _SHAPES = ("( pass judge )", "( shared judge decay )", "( files judge )", "pass load pass files")
@@ -332,7 +333,7 @@ def steps_a_second_scheduler(script):
     rates.ConstantLR(script.optimizer, 0.5).step()
 
 
-@breach("batch", r"after that|LambdaLR", schedule="cycle")
+@breach("batch", r"after that|LambdaLR", schedule="cycle", can_go_on=False)
 def gives_the_scheduler_an_epoch(script):
     script.scheduler.step(0.5)
 
