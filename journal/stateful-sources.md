@@ -50,3 +50,9 @@ sum over no batches. It is also a guess, since a rank may rightly skip all of it
 A loop copies each batch, in case its step is dropped after the body has changed it. That copy ran before an upload on another stream had ended. Handing out the
 original while its version counter is unchanged would fail for a source that refills one buffer. So the loop waits for the device first. That ends the overlap
 of such an upload with the step before. It was tested only with a stand-in for the streams.
+
+## A rank whose source resumes itself
+
+At first only ranks that already had a seat at such a loop were awaited, on the reading that nothing is promised of that source. The generator showed what that costs:
+a rank that was merely late missed the epoch, and its share was never trained, with no error. A late rank cannot be told from a dead one, so both are awaited now, by the
+same record of a rank's end that a stateful source has. A fleet that must not wait for the dead gives no ranks.

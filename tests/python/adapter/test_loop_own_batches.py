@@ -148,12 +148,35 @@ def test_in_lockstep_no_rank_begins_before_a_late_one(job, way):
     assert first == late
 
 
-@pytest.mark.parametrize("way", ["unnamed", "resumes itself"])
-def test_a_rank_that_cannot_come_back_is_not_awaited(job, way):
+@pytest.mark.parametrize("mode", ["lockstep", "async"])
+@pytest.mark.parametrize("crashes", [False, True], ids=["late", "restarted"])
+def test_no_verdict_comes_before_a_rank_whose_source_resumes_itself(job, mode, crashes):
+    def attempt(rank, batches, **options):
+        with launch(job, name=f"w{rank}", rank=rank, workers=2) as (model, optimizer):
+            for _ in optimizer.epochs("run", 1):
+                train(model, optimizer, batches, resumes_itself=True, **options)
+                judged[rank] = rows_of(model)
+
+    def run(rank):
+        batches = list(share_of(rank))
+        if rank and crashes:
+            attempt(rank, batches, crash_at=1)
+            batches = batches[1:]
+        if rank:
+            until_awaited(job, "")
+        attempt(rank, batches)
+
+    judged = {}
+    paceline.set_mode(mode, job)
+    in_threads(partial(run, 0), partial(run, 1))
+    assert judged == {0: [1] * ROWS, 1: [1] * ROWS}
+
+
+def test_a_rank_that_cannot_come_back_is_not_awaited(job):
     def run(rank):
         with launch(job, name=f"w{rank}", rank=rank, workers=2) as made:
             for _ in range(2):
-                train(*made, share_of(rank), crash_at=1 if rank else None, **WAYS[way])
+                train(*made, share_of(rank), crash_at=1 if rank else None)
 
     in_threads(partial(run, 0), partial(run, 1))
     assert sum(in_job(job)) == ROWS + 2

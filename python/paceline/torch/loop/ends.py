@@ -62,6 +62,30 @@ class Ends:
         self._meeting.wait_at(number, is_needless, needed_ranks=awaited())
 
 
+class ResumingEnds(Ends):
+    """Of sources that resume themselves. A late or dead rank has batches left, so it is awaited."""
+
+    def __init__(self, course: Course, place: str) -> None:
+        super().__init__(course, place)
+        self._ends = [f"end of {place} on rank {it}" for it in range(course.workers)]
+        self._rank = course.rank or 0
+
+    def begin(self) -> None:
+        """If all have ended it in an earlier launch, only those that live can be told apart."""
+        if self._meets() and self._unended_ranks():
+            self._awaited = self._unended_ranks
+        super().begin()
+
+    def finish(self) -> None:
+        if self._meets() and not self._records.worker.stopped:
+            self._records.put(self._ends[self._rank], True)
+        super().finish()
+
+    def _unended_ranks(self) -> list[int]:
+        ended = self._records.get_each(self._ends)
+        return [rank for rank, end in enumerate(self._ends) if end not in ended]
+
+
 class UnnamedEnds(Ends):
     """No restart comes to these loops, so a dead rank is not awaited, but a late one is.
 
