@@ -51,7 +51,7 @@ every eighth, from an offset that differs by program.
 | A read after a source that resumes itself was free, though such a script may be launched again. The restart saved later weights. Silent | 1 of 300 illegal seeds | Refused now, and a mutant |
 | Two workers that began a run together read one record of an atomic write, and not yet the other: a `KeyError` | 3 of about 700 seeds | Mended, and not seen again |
 | With `resume=False`, a late worker with no rank or name is refused as a second launch | Legal seeds 14 and 112 | A limit, and the error says what to write. Such workers are drawn with names |
-| With `resumes_itself=True`, a declared rank that is alive but late is not awaited. The epoch is committed without it, and its batches are never trained. Silent | Legal seeds 356, 454, 548 and 551 | **Open** at c8cc6123. `plain shape='( itself judge )' epochs=1 workers=2 fault=late percent=90` shows it |
+| With `resumes_itself=True`, a declared rank that is alive but late is not awaited. The epoch is committed without it, and its batches are never trained. Silent | Legal seeds 356, 454, 548 and 551 | [Such a rank is now awaited](stateful-sources.md#a-rank-whose-source-resumes-itself). `plain shape='( itself judge )' epochs=1 workers=2 fault=late percent=90` shows it |
 
 ## Where the test was wrong
 
@@ -61,7 +61,7 @@ every eighth, from an offset that differs by program.
   the rounding open, and both are the same in every launch.
 - With `resume=False`, a second loop over a shared loader begins again, as in PyTorch. I had expected it to go on.
 - Ranks do not await a dead one at the end of a source that resumes itself, so a verdict may lack that rank's batches. Nothing is promised of such a
-  source. With several ranks it is now drawn only where nobody dies. If the open finding is mended by awaiting every declared rank, draw it everywhere again.
+  source. With several ranks it was drawn only where nobody dies, until every declared rank was awaited.
 - A relaunch may give a *new* loop another limit or `accumulate`. I had held the whole run to the relaunch's.
 - A second loop over a source with no name begins it again. And a `break` in place of a batch's step rightly gives that batch back.
 - Thirteen of the first 26 mutants of refusals survived. Most kills came before the first step was saved, since I had counted points, and a loop's
