@@ -127,6 +127,7 @@ The first three tell of the adapter up to 0.7.0, which guessed.
 - [A schedule is told, and follows the run's steps](told-schedules.md)
 - [Outdated and served weights, without patching PyTorch](weights-without-patched-kernels.md)
 - [Keeping the best model in a file](best-model-files.md)
+- [The wait for a cursor, and what close() says of a rollback](cursor-waits.md)
 
 ## The fixes of 0.9.0
 

@@ -38,5 +38,5 @@ anything raises for an abandoned one. To do so for every abandoned iterator woul
 
 ## Limits that stay
 
-A barrier opens without a step that was dropped just before a `break`, and that rank's `close()` raises. In lockstep, `worker.cursor` may wait for `idle_timeout`.
+A barrier opens without a step that was dropped just before a `break`, and that rank's `close()` raises. In lockstep, `worker.cursor` may [wait for `stuck_timeout`](cursor-waits.md).
 Both have a test, and docs/python.md states them. An iterator that takes no weak reference, such as `map`, stays in memory while it has an unsaved batch.

@@ -98,6 +98,14 @@ std::string ObjectionToUndoing(std::span<const std::string> ended) {
       fmt::join(named, ", "), named.size() < ended.size() ? " and others" : "");
 }
 
+// A lone worker that may have ended is not also one that runs.
+bool RunsBeside(const std::vector<std::string>& ended, const pb::LedgerState& state) {
+  return std::ranges::any_of(state.workers(), [&](const pb::WorkerRecord& worker) {
+    const bool only_it_may_have_ended = ended.size() == 1 && ended.front() == worker.name();
+    return MayStillRun(state, worker) && !only_it_may_have_ended;
+  });
+}
+
 void NoteEndedWorkers(const std::vector<std::string>& ended, pb::LedgerState& state) {
   for (const std::string& name : ended) {
     if (std::ranges::count(state.ended_workers(), name) == 0) state.add_ended_workers(name);
@@ -155,11 +163,7 @@ void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
     if (!restore.has_begin()) Refuse("no restore is under way");
     const std::vector<std::string> ended =
         EndedWorkers(state_, restore, KeptThrough(state_, restore));
-    const bool is_in_use = std::ranges::any_of(state_.workers(), [&](const auto& worker) {
-      const bool only_it_may_have_ended = ended.size() == 1 && ended.front() == worker.name();
-      return MayStillRun(state_, worker) && !only_it_may_have_ended;
-    });
-    if (restore.replace() && is_in_use && !ended.empty() && !restore.undo_ended()) {
+    if (restore.replace() && RunsBeside(ended, state_) && !ended.empty() && !restore.undo_ended()) {
       Refuse(ObjectionToUndoing(ended));
     }
     NoteEndedWorkers(ended, state_);
