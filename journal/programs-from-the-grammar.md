@@ -94,3 +94,13 @@ adapter. None failed. About 1,000 legal and 370 illegal seeds ran while the adap
 - **Two drawn faults in one program**, but for the second kill of a crash point, whose place is drawn and not swept. Faults of servers and links are the
   simulator's and the audit's.
 - **Values outside lockstep**, the loss scale, a real `StatefulDataLoader`, devices, serving and size, as before.
+
+## 700 more legal seeds
+
+Seeds 1000 to 1699 ran at 74ef91bd, and three failed, all with a rollback.
+
+| seed | what happened | outcome |
+|---|---|---|
+| 1650 | A worker that had taken no step of a pass ended well on the weights from before it. Only a worker's own steps stood for a finished loop. Silent | The pass's count of saved items now stands for it too |
+| 1311 | A rollback amid a verdict with an edit was blamed on another worker | It raises `RolledBack` |
+| 1184 | After a rollback in a loop over batches with no name, one rank waited for the other | Open, and not traced |

@@ -317,6 +317,15 @@ def test_a_model_with_a_table_is_called_under_torch_func(worker):
     assert_alike(worker, tower(), script)
 
 
+@pytest.mark.xfail(torch.__version__ < "2.9", reason="its to_dlpack() does not ask to write")
+def test_dlpack_cannot_take_the_memory_that_a_table_lacks(worker):
+    model = pt.convert(nn.Embedding(4, 2))
+    pt.Optimizer(sgd(model), model, worker)
+    for table in model.weight, pt.EmbeddingCollection({"a": 2}).weight:
+        with pytest.raises(RuntimeError, match="data pointer"):
+            torch.utils.dlpack.to_dlpack(table)
+
+
 def test_a_tensor_cannot_take_the_memory_that_a_table_lacks(worker):
     model = pt.convert(nn.Embedding(4, 2))
     pt.Optimizer(sgd(model), model, worker)
@@ -324,8 +333,6 @@ def test_a_tensor_cannot_take_the_memory_that_a_table_lacks(worker):
     for table in model.weight, pt.EmbeddingCollection({"a": 2}).weight:
         with pytest.raises(RuntimeError, match="incompatible tensor type"):
             other.data = table
-        with pytest.raises(RuntimeError, match="data pointer"):
-            torch.utils.dlpack.to_dlpack(table)
     other.data = model.weight.detach()
     assert other.equal(model(torch.arange(4)))
 

@@ -30,6 +30,7 @@ class Rollbacks:
         self._last = "the start"
         self._is_in_job: Callable[[], bool] = lambda: True
         self._trained_below = 0
+        self._last_pass: tuple[str, int] | None = None  # With the items that were saved at its end.
         self.last_push: int | None = None  # Its clock, until its loop's steps are noted.
         _unsaved.watch(self)
 
@@ -38,6 +39,10 @@ class Rollbacks:
 
     def note_record(self, what: str, name: str) -> None:
         self.note_finished(what, lambda: self._records.get(name) is not None)
+
+    def note_pass(self, name: str) -> None:
+        """Before note_steps. Its last steps may have been other workers', or all of them."""
+        self._last_pass = name, self._saved_of(name)
 
     def note_steps(self) -> None:
         """Of a loop that is over. They stand for it, since its batches may have no name."""
@@ -52,6 +57,10 @@ class Rollbacks:
             return
         if self.worker._bookmark.history.is_any_undone([self._trained_below], since=0):
             raise self._records.rolled_back("the end of this script's last loop")
+        if self._last_pass is not None:
+            name, saved = self._last_pass
+            if self._saved_of(name) < saved:
+                raise self._records.rolled_back(f"the end of pass {name!r}")
         if not self._is_in_job():
             raise self._records.rolled_back(self._last)
         self._records.since = position.rollback
@@ -69,3 +78,10 @@ class Rollbacks:
         if self.worker.rolled_back_at > self._records.since:
             self.note_finished(place, lambda: False)
             raise self._records.rolled_back(place)
+
+    def _saved_of(self, name: str) -> int:
+        worker, timeout = self.worker, self._records.timeout
+        if not worker._has_left:
+            return worker._pass_count(name, timeout).saved
+        with paceline.connect(worker.job, timeout=timeout) as other:
+            return other._pass_count(name, timeout).saved
