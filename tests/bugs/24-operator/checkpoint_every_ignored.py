@@ -20,7 +20,8 @@ def cli(*words):
 
 
 def newest():
-    return max((int(path.name[-6:]) for path in Path("job/checkpoints").glob("*[0-9]")), default=0)
+    saved = Path("job/checkpoints").glob("checkpoint-" + "[0-9]" * 6)
+    return max((int(path.name[-6:]) for path in saved), default=0)
 
 
 def reaches(number, seconds):
