@@ -159,6 +159,7 @@ The first three tell of the adapter up to 0.7.0, which guessed.
 - [Prior work: what we take and what we leave](prior-work.md)
 - [The baseline](baseline.md)
 - [The figures of 0.1.0 on one machine, and what became of them](figures-0.1.0.md)
+- [Figures of releases 0.2.0 to 0.9.0](figures-up-to-0.9.0.md)
 
 ## Work that was not released
 

@@ -33,7 +33,7 @@ sketch, which every replica must do at the same key. They age in two whole gener
 
 ## What it costs in loss
 
-[The table](../docs/tables.md#admission) has the runs. The aim was a third of the rows within 0.1% of the loss. The mean over three seeds is
+[The table](figures-up-to-0.9.0.md#admission) has the runs. The aim was a third of the rows within 0.1% of the loss. The mean over three seeds is
 +0.09% at `min_count=2` and +0.06% at 3, but one seed misses at both. The guess was that loss would rise steadily with the count. It does not:
 up to 10, the differences between counts are no larger than those between seeds.
 

@@ -24,7 +24,7 @@ off can learn what became of its last steps.
 
 A stored log must replay to what its release made of it. So each manifest names its rules, and an old log forgets
 nothing until the first new round. A job of 0.1.0 with 17,000 such names, which that release could no longer start, came up in 1.0 s.
-[Scale](../docs/scale.md#a-long-life) has the cost after a million.
+[Scale](figures-up-to-0.9.0.md#a-long-life) has the cost after a million.
 
 ## The same fault elsewhere
 

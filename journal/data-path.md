@@ -2,7 +2,7 @@
 
 The first attempts were measured at a load average of 40 to 400, so we steered by CPU-seconds a GB and by profiles.
 That hid the two largest faults, which [a quiet machine](#what-a-quiet-machine-showed) showed in minutes.
-[The results](../docs/performance.md) still miss several targets.
+[The results](figures-up-to-0.9.0.md) still miss several targets.
 
 ## Where the time went
 

@@ -10,7 +10,7 @@ A kill must cost under 0.3 s and a pause or a cut under 1 s, yet busy cores must
 In `paceline bench failover`, 32 workers watch their tickets every 4 ms, and we take the longest time with no
 acknowledgement. The workers are staggered: in step they would leave a gap of 333 ms after every clock, and a
 failover could hide in it. We count acknowledgements rather than versions, since a new coordinator's first
-round may hold no steps. Current figures are in [docs/performance.md](../docs/performance.md).
+round may hold no steps. Current figures are in [docs/performance.md](figures-up-to-0.9.0.md).
 
 A gap need not cost work. At s = 3 workers compute on for over a second without a commit, and a coordinator's
 pause of 0.6 s lost no work at all.

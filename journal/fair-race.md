@@ -94,7 +94,7 @@ worse on DIN. The rival's Shampoo finds its roots while it holds its lock, as pl
 
 ## The first result, and what we got wrong
 
-[The race](../docs/race.md#with-24-workers) has the figures, from five seeds at e84b765. The goal was twice the rival's speed, and we missed it: 1.1 to 1.6 times
+[The race](figures-up-to-0.9.0.md#with-24-workers) has the figures, from five seeds at e84b765. The goal was twice the rival's speed, and we missed it: 1.1 to 1.6 times
 against Adam on three models, about even against Shampoo, and a loss on the DLRM.
 
 - **We expected Shampoo to need fresh gradients.** It does not. On DCN it let the rival double its batch, and the rival drew level.

@@ -121,7 +121,7 @@ disk for each byte pushed. [Storage](../docs/storage.md) has the disk budget.
 | Widths 1, 3, 16, 64 and 129 | 300, 390, 600, 1,540 and 3,070 ns of CPU a row |
 | Every key new, 1.5 million a second | The longest gap between acknowledgements was 0.10 s |
 
-[Scale](../docs/scale.md) has the rebuild of a 4 GB shard, and [Tables](../docs/tables.md) the
+[Scale](figures-up-to-0.9.0.md) has the rebuild of a 4 GB shard, and [Tables](../docs/tables.md) the
 cost of ten times the data.
 
 ### Goodput with laggards
@@ -176,5 +176,5 @@ These figures need a machine that keeps up. With a second such cluster on the sa
 added 1.8 s, a killed backup 0.8 s, and a paused worker cost 1.8 s in lockstep.
 
 **Busy cores alone cause no failover and no death.** The same load without its faults ran for ten minutes on
-[the fleet](../docs/scale.md), with a spinning process at equal priority on every core of every machine, and had none.
+[the fleet](figures-up-to-0.9.0.md), with a spinning process at equal priority on every core of every machine, and had none.
 A real overload, 800 workers on 4 cores, declared nobody dead, but replaced a primary in one run of three.

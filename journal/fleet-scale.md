@@ -134,7 +134,7 @@ Connecting to every replica at the start would have spared the dials, but not th
 
 ## The whole job at once
 
-400 workers, the whole model, laggards, a switch and a power cut ran together once, at e0e80c5 ([figures](../docs/scale.md#the-whole-model)). We wanted no gap
+400 workers, the whole model, laggards, a switch and a power cut ran together once, at e0e80c5 ([figures](figures-up-to-0.9.0.md#the-whole-model)). We wanted no gap
 between acknowledgements longer than a clock's transfer and 1.5 s, which is 9.8 s. The switch and the power cut stayed within that. But two of the three worker
 machines whose gaps we looked at had one of 17 s, from 38 s on, at s = 3 and before any fault. It is two clocks long, so a round probably held two clocks; we did not confirm that.
 

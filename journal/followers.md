@@ -33,7 +33,7 @@ in the servers' own `Shard`, whose snapshots give its readers one whole version 
 `benchmarks/follower.py`, with 612 million weights and 2.2 million rows pushed a second, on an idle 32-core machine. At first `follow` returned as soon as
 its first copy was whole. Two runs then gave a lag of 2.8 and 0.8 s at p99, after first copies of 4.4 and 2.5 s, and a third did not end in
 time on a host that had stalled. A copy is as old as it took to make, and the next fetch has all of that time's rows to bring. So `follow` now returns once it has caught up, and three runs gave 0.8 to 1.1 s:
-[Serving](../docs/serving.md#cost) has them. On a machine with a load of 200, before that change, the lag was 14 s: a follower needs its cores.
+[Serving](figures-up-to-0.9.0.md#followers-and-increments) has them. On a machine with a load of 200, before that change, the lag was 14 s: a follower needs its cores.
 
 A surprise: with a follower the mean acknowledgement fell, from 0.32 s to between 0.12 and 0.27 s. Probably its commands seal rounds sooner than the
 workers' pace would. Not measured: a job that runs flat out, real links, and many followers of a large model.

@@ -9,7 +9,7 @@ A daily export of a large model is mostly yesterday's rows. Someone has to know 
 | **The command: it compares with the earlier files** | Right by construction, whatever happened to the job. No new state on the servers. Works from checkpoints too | Reads the whole model each time, holds a hash of each row, and needs the earlier files |
 
 Only the last was built. Dropping tables and rolling back were being added at the same time, and it needed nothing from either.
-[Serving](../docs/serving.md#cost) has its cost. It saves room and shipping, not the command's time; a server that needs changes within seconds has the
+[Serving](figures-up-to-0.9.0.md#followers-and-increments) has its cost. It saves room and shipping, not the command's time; a server that needs changes within seconds has the
 [follower](followers.md).
 
 ## Naming a state by its contents

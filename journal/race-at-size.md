@@ -122,7 +122,7 @@ Every mean of the default is within the gate of 0.15%, though DIN's and the DLRM
 
 ## The answer, and the bursts
 
-[The race](../docs/race.md#with-400-workers) has the figures. We missed the goal of 2 million examples a second, with 1.6 to 1.7, or 1.6 times 0.7.0's pace. Links and cores are half idle, so
+[The race](figures-up-to-0.9.0.md#with-400-workers) has the figures. We missed the goal of 2 million examples a second, with 1.6 to 1.7, or 1.6 times 0.7.0's pace. Links and cores are half idle, so
 what is left is latency. The goal of three times the rival's speed holds for the first crossing, and in the median without previews. With the defaults it is missed, because the loss does not stay down.
 
 The training loss shows why. Now and then it grows for about five clocks, flickers by up to 45%, and comes back. A **high clock** is one whose loss is over 2% above the median of the 20 around it, after the first

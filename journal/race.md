@@ -44,7 +44,7 @@ An earlier search with Paceline's own lockstep and no warm-up did better for DIN
 
 ## What it showed
 
-The figures are in [the manual](../docs/race.md). The goal was half of the best peer's time on every model. **It is missed.**
+The figures are in [the manual](figures-up-to-0.9.0.md). The goal was half of the best peer's time on every model. **It is missed.**
 
 We expected the fresh tower to win back the peer's lead in throughput everywhere. It does where the loss flattens early, as the DLRM's
 does under Adam. Where the loss falls steadily to the end of the pass, a target set by the peer's final loss is reached late by both, and

@@ -54,7 +54,7 @@ host group's steward was stamped with the version of that moment, not of its pus
 
 ## Speed
 
-[Checkpoints](../docs/checkpoints.md#cost) has the times. At first, workers waited up to 1.3 s longer than the command
+[Checkpoints](figures-up-to-0.9.0.md#checkpoints-and-rollbacks) has the times. At first, workers waited up to 1.3 s longer than the command
 took, because a read that had been turned away backs off. It is now sent again when the view shows the end.
 
 ## Ten times the rows

@@ -94,7 +94,7 @@ pointed to it: groups break up just when links are fullest. Such a step is now r
 
 ## Loss
 
-[The race](../docs/race.md) has the gate for its four models. The click model of `paceline train` is a harder case in one way: each row holds a linear weight beside
+[The race](figures-up-to-0.9.0.md) has the gate for its four models. The click model of `paceline train` is a harder case in one way: each row holds a linear weight beside
 its factors, under one scale. In lockstep, with 4 workers, `--synthetic 400000 --batch 256` and five paired seeds, `--bits 8`, which also reads in 8 bits, changed
 the final log loss by +0.12, -0.06, -0.14, -0.07 and -0.05%. The mean is -0.04%, give or take 0.12 at 95%.
 

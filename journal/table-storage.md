@@ -93,7 +93,7 @@ We then expected the cost of a row to level off once nothing fits the cache, and
 not: it rose about threefold again. In that profile `RowMap::Find` was 59% of a read. Putting the index in huge
 pages (83f1ddf) took that read from 187 to 98 ns a row, and filling 50 million rows from 397 to 334, though its longest round
 went from 22 to 41 ms (one run each). The sum's page faults come from `BlockPool`, which returns blocks to the system once
-512 MB are idle. That is not mended. [The figures](../docs/tables.md#ten-times-the-data).
+512 MB are idle. That is not mended. [The figures](figures-up-to-0.9.0.md#ten-times-the-data).
 
 ## Where it stands
 

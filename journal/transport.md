@@ -56,7 +56,7 @@ version number" or a reset, where this one says "it requires TLS" or "it belongs
 spends no handshake on a stranger who does not know the job's id. The proofs of the secret cover both
 greetings and the TLS session, so nothing in the greeting can be altered.
 
-TLS halves the throughput of a cluster that is short of cores ([figures](../docs/security.md#what-tls-costs)).
+TLS halves the throughput of a cluster that is short of cores ([figures](figures-up-to-0.9.0.md#what-tls-costs)).
 AES-GCM itself runs at 3 GB/s a core here, which is over half of what TLS adds.
 We guessed that one `send` for each 16 KB record was much of the rest, and set `MSG_MORE` on all but a batch's
 last record. In three alternating runs one connection went from 837-926 to 929-949 MiB/s, and eight
