@@ -80,3 +80,18 @@ def test_an_export_keeps_the_access_list_of_the_file_that_it_replaces(up, tmp_pa
         pytest.skip("this file system has no access lists")
     paceline.export(file, cluster.job)
     assert os.getxattr(file, attribute) == access
+
+
+def test_only_options_that_are_new_raise_the_format(tmp_path):
+    with paceline.local_cluster(shards=1, replicas=1) as job, paceline.connect(job) as worker:
+        for name, options, number in [
+            ("plain", {"min_count": 2, "average": 0.9, "optimizer": paceline.Adam(0.1)}, "2"),
+            ("bounded", {"max_rows": 100}, "4"),
+            ("halved", {"store_bf16": True}, "4"),
+        ]:
+            worker.sparse(name, dim=2, **options)
+            paceline.export(tmp_path / name, job)
+            with safe_open(tmp_path / name, "np") as file:
+                assert file.metadata()["paceline.format"] == number
+            assert name in paceline.load_export(tmp_path / name).tables()
+            paceline.drop_table(name, job)

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <google/protobuf/util/json_util.h>
 
+#include <algorithm>
 #include <regex>
 
 #include "core/base/check.h"
@@ -13,7 +14,8 @@
 namespace paceline {
 namespace {
 
-constexpr uint64_t kFormat = 3;
+constexpr uint64_t kFormat = 4;
+constexpr uint64_t kFormatWithFirstOptions = 3;
 constexpr uint64_t kFormatWithoutTypes = 2;
 constexpr std::string_view kType = "paceline.type.";
 constexpr std::string_view kDescription = "paceline.table.";
@@ -106,6 +108,32 @@ pb::TableSpec SpecOfDescription(const std::string& name, const std::string& text
   return spec;
 }
 
+// Whether it sets a field outside of the numbers 1 to `last`, and `other`.
+bool HasFieldsBeyond(const google::protobuf::Message& message, int last, int other) {
+  std::vector<const google::protobuf::FieldDescriptor*> fields;
+  message.GetReflection()->ListFields(message, &fields);
+  return std::ranges::any_of(fields, [&](const auto* field) {
+    return field->number() > last && field->number() != other;
+  });
+}
+
+// Readers of format 3 would call these options malformed.
+bool HasLaterOptions(const pb::TableSpec& spec) {
+  return HasFieldsBeyond(spec, pb::TableSpec::kBlocksFieldNumber,
+                         pb::TableSpec::kAverageFieldNumber) ||
+         HasFieldsBeyond(spec.optimizer(), pb::Optimizer::kBlockFieldNumber,
+                         pb::Optimizer::kSummedAccumulatorFieldNumber) ||
+         spec.optimizer().kind() > pb::Optimizer::KL_SHAMPOO;
+}
+
+// The earliest that can hold it, so that servers of models need not be upgraded with the job.
+uint64_t FormatOf(const ExportHead& head) {
+  for (const auto& [table, spec] : head.catalog) {
+    if (HasLaterOptions(spec)) return kFormat;
+  }
+  return head.retyped.empty() ? kFormatWithoutTypes : kFormatWithFirstOptions;
+}
+
 }  // namespace
 
 SectionHeader WeightsOf(const pb::TableSpec& spec) {
@@ -122,9 +150,8 @@ std::string DenseName(const ExportHead& head, const pb::TableSpec& spec) {
 }
 
 Metadata EncodeExportHead(const ExportHead& head) {
-  const uint64_t format = head.retyped.empty() ? kFormatWithoutTypes : kFormat;
   Metadata metadata = {{"format", "pt"},
-                       {"paceline.format", std::to_string(format)},
+                       {"paceline.format", std::to_string(FormatOf(head))},
                        {"paceline.clock", std::to_string(head.clock)},
                        {kMinClock, std::to_string(head.min_clock)},
                        {kBound, std::to_string(head.bound)}};
