@@ -317,7 +317,6 @@ def test_a_model_with_a_table_is_called_under_torch_func(worker):
     assert_alike(worker, tower(), script)
 
 
-@pytest.mark.xfail(torch.__version__ < "2.9", reason="its to_dlpack() does not ask to write")
 def test_dlpack_cannot_take_the_memory_that_a_table_lacks(worker):
     model = pt.convert(nn.Embedding(4, 2))
     pt.Optimizer(sgd(model), model, worker)
