@@ -10,11 +10,13 @@ from loop_support import command
 from programs import cluster
 from state_support import (
     ROWS,
+    Crash,
     Stateful,
     in_job,
     in_threads,
     launch,
     on_ranks,
+    roll_back,
     rows_of,
     share_of,
     train,
@@ -180,6 +182,39 @@ def test_a_rank_that_cannot_come_back_is_not_awaited(job):
 
     in_threads(partial(run, 0), partial(run, 1))
     assert sum(in_job(job)) == ROWS + 2
+
+
+def test_a_rank_that_starts_again_after_the_others_have_ended_waits_for_nobody(job):
+    def run(rank, batches, **options):
+        with launch(job, name=f"w{rank}", rank=rank, workers=2) as made:
+            train(*made, batches, timeout=30, **options)
+
+    in_threads(partial(run, 0, []), partial(run, 1, share_of(1), crash_at=0))
+    run(1, share_of(1))
+    assert in_job(job) == [0, 1] * (ROWS // 2)
+
+
+def test_a_rollback_past_the_start_of_a_loop_starts_all_its_ranks_again(job, tmp_path):
+    def run(rank):
+        with launch(job, name=f"w{rank}", rank=rank, workers=2) as (_, optimizer):
+            if both.wait(60):
+                paceline.checkpoint(tmp_path / "start", job)
+            both.wait(60)
+            batches = iter(optimizer.steps([] if rank else share_of(0), timeout=30))
+            if rank:
+                with pytest.raises(paceline.RolledBack):
+                    next(batches)
+                has_raised.set()
+                return
+            next(batches)
+            until_awaited(job, "")
+            roll_back(job, tmp_path / "start", optimizer.worker)
+            assert has_raised.wait(60), "rank 1 still waits at the loop's end"
+            raise Crash
+
+    both, has_raised = threading.Barrier(2), threading.Event()
+    paceline.set_mode("async", job)
+    in_threads(partial(run, 0), partial(run, 1))
 
 
 def test_a_rank_that_the_others_have_ended_without_is_told(etcd):

@@ -46,20 +46,16 @@ class Ends:
     def _meets(self) -> bool:
         return self.is_declared and not self._records.worker._has_left
 
-    def _wait_at(self, number: int, **needs: object) -> None:
+    def _wait_at(self, number: int) -> None:
+        if not self._records.worker.stopped:
+            needed = self._awaited() if self._awaited else []
+            self._meeting.wait_at(number, self._is_needless, needed_ranks=needed)
+
+    def _is_needless(self) -> bool:
         records, awaited = self._records, self._awaited
-        if records.worker.stopped:
-            return
-        if awaited is None:
-            self._meeting.wait_at(number, lambda: records.worker.stopped, **needs)
-            return
-
-        def is_needless() -> bool:
-            if records.worker.rolled_back_at > records.since:
-                raise records.rolled_back("the end of this rank's batches")
-            return records.worker.stopped or not awaited()
-
-        self._meeting.wait_at(number, is_needless, needed_ranks=awaited())
+        if awaited and records.worker.rolled_back_at > records.since:
+            raise records.rolled_back("the end of this rank's batches")
+        return records.worker.stopped or (awaited is not None and not awaited())
 
 
 class ResumingEnds(Ends):
@@ -97,13 +93,15 @@ class UnnamedEnds(Ends):
         super().__init__(course, self._record)
         self._begun, self._run = _begun.setdefault(course.records.worker, Counter()), course.run
         self._number = 2 * self._begun[self._run]
-        self._ranks = 0 if self._number else course.workers
+        self._course = course
         self._last_end: int | None = None  # A mark that ranks draw anew as they go on.
         self._has_come = False  # To the loop's end.
 
     def begin(self) -> None:
         if self._meets():
-            self._wait_at(self._number, needed_seats=self._ranks)
+            if not self._number:
+                self._await_late_ranks()
+            self._wait_at(self._number)
             self._last_end = self._records.get(self._record)
         self._begun[self._run] += 1
 
@@ -124,3 +122,25 @@ class UnnamedEnds(Ends):
             )
         self._wait_at(self._number + 1)
         records.put(self._record, new_mark())
+
+    def _await_late_ranks(self) -> None:
+        """All meet once in a run, and again if a rollback undoes that. Then all start again."""
+        course, records = self._course, self._records
+        met = course.in_run("start of batches with no name")
+        self._meeting.come_to(0)
+        if not records.get(met):
+            start = Meeting(records, met, course.rank)
+            start.wait_at(
+                0, lambda: self._is_needless() or records.get(met), needed_seats=course.workers
+            )
+            if not records.worker.stopped:
+                records.put(met, True)
+            start.leave()
+        if not records.worker.stopped:
+            course.rollbacks.note_record("the start of its batches", met)
+
+    def _is_needless(self) -> bool:
+        if self._has_come:
+            self._course.rollbacks.require_none("the end of this rank's batches")
+        self._course.rollbacks.follow()
+        return self._records.worker.stopped
