@@ -2,12 +2,13 @@
 
 import copy
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator
 from typing import Any
 
 from paceline._ended_passes import EndedPasses
+from paceline._loads import Batch
 from paceline._pass import Pass
-from paceline._pass_loop import ItemFeed, Items
+from paceline._pass_loop import ItemFeed
 from paceline._spare import Spares
 from paceline._step import Step
 
@@ -25,16 +26,16 @@ class _Sampler(Iterator[list[int]]):
     """
 
     def __init__(self) -> None:
-        self.waiting: deque[Items] = deque()
-        self.given: deque[bytes] = deque()
+        self.waiting: deque[Batch] = deque()
+        self.given: deque[Hashable] = deque()
 
     def __next__(self) -> list[int]:
         if not self.waiting:
             self.given.append(b"")
             return [0]
-        items = self.waiting.popleft()
-        self.given.append(items.tobytes())
-        indices: list[int] = items.tolist()
+        batch = self.waiting.popleft()
+        self.given.append(batch.key)
+        indices: list[int] = batch.data.tolist()
         return indices
 
 
@@ -47,49 +48,46 @@ class LoaderFeed(ItemFeed):
         self._sampler, self._loader = _Sampler(), copy.copy(loader)
         vars(self._loader).update({role: self._sampler}, in_order=True, persistent_workers=False)
         self._results: Iterator[Any] | None = None
-        self._loaded: dict[bytes, Any] = {}
-        self._examples = 0
+        self._loaded: dict[Hashable, Any] = {}
         # The next batch may be loaded while one is in hand, and into the same buffer.
-        may_overwrite = not loader.num_workers and (per_step > 1 or ahead > 0)
-        self._copies = Spares(of_buffers=True) if may_overwrite else None
+        self._copies, self._per_step = Spares(of_buffers=True), per_step
 
-    def take(self, step: Step) -> Any | None:
+    def take(self, step: Step) -> Batch | None:
         if (items := super().take(step)) is None:
             return None
-        self._examples = len(items)
-        self._load([items, *super().upcoming(step, self._depth)], 1)
-        return self._loaded.pop(items.tobytes())  # The loop's body may change it.
+        kept = max(self._depth, 2 * self._per_step if self.looks_ahead else 0)
+        (batch,) = self._load([items, *super().upcoming(step, kept)], 1)
+        del self._loaded[batch.key]  # The loop's body may change it.
+        return batch
 
-    def examples_in(self, batch: Any) -> int:
-        return self._examples
-
-    def upcoming(self, step: Step, count: int) -> list[Any]:
+    def upcoming(self, step: Step, count: int) -> list[Batch]:
         return self._load(super().upcoming(step, max(count, self._depth)), count)
 
     def close(self) -> None:
         self._results = None
         self._sampler.given.clear()
 
-    def _load(self, batches: list[Items], count: int) -> list[Any]:
+    def _load(self, batches: list[Batch], count: int) -> list[Batch]:
         """The first `count` batches. The others are started, and all else is forgotten."""
-        wanted = {items.tobytes(): items for items in batches}
+        wanted = {it.key: it for it in batches}
         sampler = self._sampler
         loaded = self._loaded = {key: data for key, data in self._loaded.items() if key in wanted}
         sampler.waiting = deque(
             items for key, items in wanted.items() if key not in loaded and key not in sampler.given
         )
         needed = list(wanted)[:count]
+        copies = not self._loader.num_workers and (self._per_step > 1 or self.looks_ahead)
         try:
             while any(key not in loaded for key in needed):
                 if self._results is None:
                     self._results = iter(self._loader)
                 data = next(self._results)
                 if (key := sampler.given.popleft()) in wanted:
-                    loaded[key] = data if self._copies is None else self._copies.of(data)
+                    loaded[key] = self._copies.of(data) if copies else data
         except StopIteration as error:  # The sampler never ends, so it is the script's own.
             self.close()
             raise RuntimeError("the DataLoader's data set has raised StopIteration") from error
         except BaseException:
             self.close()
             raise
-        return [loaded[key] for key in needed]
+        return [wanted[key]._replace(data=loaded[key]) for key in needed]

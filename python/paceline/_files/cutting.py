@@ -35,6 +35,7 @@ class Cut:
 
     items: int = 0
     batch: Any | None = None
+    places: list[tuple[Part, int, int, int]] = field(default_factory=list)  # Of its examples.
     needs_items: bool = True  # It ends only because the items do.
     faults: list[Fault] = field(default_factory=list)
     misfits: list[str] | None = None  # If it ends early, since these columns change their types.
@@ -117,6 +118,7 @@ class Cutter:
             cut.items += end - stretch.begin
             if (last := stretch.examples_before(end, count)) > first:
                 slices.append(examples[first:last])
+                cut.places.append((stretch.opened.part, stretch.piece, first, last))
                 first_file, room = first_file or stretch.opened.file, room - (last - first)
             if room <= 0 or end < stretch.end:
                 cut.needs_items = False

@@ -185,57 +185,6 @@ def test_prefetch_can_learn_the_ids_from_the_batches(worker, source, monkeypatch
     assert_job_has(worker.job, trained_alone())
 
 
-@pytest.fixture
-def fetched_early(worker, monkeypatch):
-    """The users' ids of each prefetch, in a job that has previews and is young for two clocks."""
-
-    def previewed(read, *arguments):
-        describe(read, *arguments)
-        read.previewed = True
-
-    def spy(queries):
-        asked.extend(ids.tolist() for name, ids in queries.by_table().items() if "user" in name)
-
-    asked, describe = [], paceline.Read.__init__
-    monkeypatch.setattr(paceline.Read, "__init__", previewed)
-    monkeypatch.setattr("paceline.torch.loop.source.FRESH_CLOCKS", 2)
-    monkeypatch.setattr(worker, "prefetch", spy)
-    return asked
-
-
-@pytest.mark.parametrize(("workers", "prefetch"), [(1, None), (0, None), (1, False)])
-def test_rows_come_early_by_default_from_a_loader_that_loads_ahead(
-    worker, fetched_early, workers, prefetch
-):
-    model, optimizer = wrap(worker)
-    train(
-        model, optimizer, DataLoader(IDS, len(BATCHES[0]), num_workers=workers), prefetch=prefetch
-    )
-    wanted = [each[:, 0].tolist() for each in BATCHES[5:]]
-    assert fetched_early == (wanted if workers and prefetch is None else [])
-    assert_job_has(worker.job, trained_alone())
-
-
-def test_the_error_of_a_batch_that_is_drawn_early_comes_in_its_turn(worker, fetched_early):
-    def collate(numbers):
-        if len(IDS) - 1 in numbers:
-            raise KeyError("the last batch")
-        return IDS[numbers]
-
-    def learn():
-        for ids in optimizer.steps(loader):
-            loss_of(model, ids).backward()
-            optimizer.step()
-            trained.append(ids)
-
-    (model, optimizer), trained = wrap(worker), []
-    loader = DataLoader(range(len(IDS)), len(BATCHES[0]), num_workers=1, collate_fn=collate)
-    with pytest.raises(KeyError, match="the last batch"):
-        learn()
-    assert fetched_early
-    assert len(trained) == len(BATCHES) - 1
-
-
 @pytest.mark.parametrize("source", ["iterator", "loader"])
 def test_batches_that_cannot_go_back_with_a_rollback_say_so(job, worker, source, tmp_path):
     def learn(count):

@@ -27,6 +27,7 @@ class Plan:
     name: str | None
     resumes_itself: bool
     scheduler: Any
+    load: Callable[[Any], Any] | None
     prefetch: Prefetch
     catch_up: bool
     trim: bool
@@ -36,6 +37,11 @@ class Plan:
         self._check_grouping()
         self._check_resuming()
         self._check_limit()
+        if self.load is not None and not (callable(self.load) and pass_in(self.batches)):
+            raise InvalidArgument(
+                "load= takes a function, which gets each batch of a Pass or a FilePass. Load "
+                "batches of your own as you make them"
+            )
 
     @property
     def per_step(self) -> int:

@@ -5,10 +5,11 @@ are nearly always cut from the model's inputs, in the same way each time. A fore
 a lookup takes its rows only if it has the very same ids.
 """
 
+import sys
 import threading
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from itertools import takewhile
+from itertools import compress, takewhile
 from typing import Any
 
 import numpy as np
@@ -24,13 +25,38 @@ from paceline.torch.tables.lookups import Lookup
 _ID_TYPES = frozenset(
     {torch.int64, torch.uint64, torch.int32, torch.int16, torch.uint8, torch.float32, torch.float64}
 )
+_PLAIN = frozenset({int, float, str, bytes})
+
+
+class Recipe:
+    """How the ids of some lookups were cut from the inputs. It leaves out those that were not."""
+
+    def __init__(self, inputs: Sequence[NDArray[Any]] = (), made: Sequence[Lookup] = ()) -> None:
+        self._learnt: list[tuple[Lookup, list[Cut]]] = []
+        search = Search(list(inputs))
+        for lookup in made:
+            parts = lookup.ids.split()
+            cuts = list(takewhile(bool, (search.cut_for(it, lookup.rows.count) for it in parts)))
+            if cuts and len(cuts) == len(parts):
+                self._learnt.append((lookup, cuts))
+        self._sources = list({cut.source for _, cuts in self._learnt for cut in cuts})
+
+    def lookups_for(self, inputs: Sequence[Any]) -> list[Lookup]:
+        used = [at for at in self._sources if at < len(inputs)]
+        arrays = dict(zip(used, on_host([inputs[at] for at in used]), strict=True))
+        expected = []
+        with np.errstate(invalid="ignore"):
+            for lookup, cuts in self._learnt:
+                with suppress(LookupError, ValueError):
+                    parts = [cut.apply(arrays[cut.source]) for cut in cuts]
+                    expected.append(lookup._replace(ids=Packed.of(lookup.ids.tables, parts)))
+        return [each for each in expected if each.is_in_range()]
 
 
 class Forecast:
     def __init__(self) -> None:
-        self._learnt: list[tuple[Lookup, list[Cut]]] = []
-        self._sources: list[int] = []  # The inputs that those use.
-        self._inputs: list[Tensor] | None = None  # Of the call in progress.
+        self._recipe = Recipe()
+        self._inputs: list[Any] | None = None  # Of the call in progress.
         self._made: list[Lookup] = []
         self._ready: dict[int, list[tuple[Lookup, list[Tensor]]]] = {}  # By their Rows' id.
         self._missed = False
@@ -39,17 +65,9 @@ class Forecast:
 
     def begin(self, arguments: Any) -> list[Lookup]:
         """The lookups that a call with these arguments is expected to make."""
-        inputs = self._inputs = list(_tensors_in(arguments))
+        self._inputs = inputs_in(arguments)
         self._made, self._ready, self._missed = [], {}, False
-        used = [at for at in self._sources if at < len(inputs)]
-        arrays = dict(zip(used, arrays_on_host([inputs[at] for at in used]), strict=True))
-        expected = []
-        with np.errstate(invalid="ignore"):
-            for lookup, cuts in self._learnt:
-                with suppress(LookupError, ValueError):
-                    parts = [cut.apply(arrays[cut.source]) for cut in cuts]
-                    expected.append(lookup._replace(ids=Packed.of(lookup.ids.tables, parts)))
-        return [each for each in expected if each.is_in_range()]
+        return self._recipe.lookups_for(self._inputs)
 
     def hold(self, lookups: Sequence[Lookup], rows: Sequence[list[Tensor]]) -> None:
         for each in zip(lookups, rows, strict=True):
@@ -80,17 +98,8 @@ class Forecast:
             self._wrong_calls += 1
             # Ever more seldom, since some ids cannot be foretold.
             if self._wrong_calls.bit_count() == 1:
-                self._learn(arrays_on_host(inputs))
+                self._recipe = Recipe(on_host(inputs), self._made)
         self._made, self._ready = [], {}
-
-    def _learn(self, inputs: list[NDArray[Any]]) -> None:
-        self._learnt, search = [], Search(inputs)
-        for lookup in self._made:
-            parts = lookup.ids.split()
-            cuts = list(takewhile(bool, (search.cut_for(it, lookup.rows.count) for it in parts)))
-            if len(cuts) == len(parts):
-                self._learnt.append((lookup, cuts))
-        self._sources = list({cut.source for _, cuts in self._learnt for cut in cuts})
 
 
 def _are_alike(one: Lookup, other: Lookup) -> bool:
@@ -98,14 +107,32 @@ def _are_alike(one: Lookup, other: Lookup) -> bool:
     return same_form and one.ids.keys.tobytes() == other.ids.keys.tobytes()
 
 
-def _tensors_in(value: Any) -> Iterator[Tensor]:
+def inputs_in(value: Any) -> list[Any]:
+    """The tensors, arrays and columns of Arrow that may hold ids."""
     if type(value) is Tensor:
-        if value.dtype in _ID_TYPES and value.layout == torch.strided and not value.is_nested:
-            yield value
-    elif isinstance(value, Mapping):
-        yield from _tensors_in(list(value.values()))
-    elif isinstance(value, list | tuple):
-        for each in value:
-            yield from _tensors_in(each)
-    elif hasattr(value, "__dataclass_fields__"):
-        yield from _tensors_in([getattr(value, name, None) for name in value.__dataclass_fields__])
+        is_plain = value.layout == torch.strided and not value.is_nested
+        return [value] if is_plain and value.dtype in _ID_TYPES else []
+    if isinstance(value, np.ndarray):
+        return [np.asarray(value)] if value.dtype.kind in "iuf" else []
+    if isinstance(value, Mapping):
+        return inputs_in(list(value.values()))
+    if isinstance(value, list | tuple):  # One of numbers or of lines may be long.
+        return [it for each in value if type(each) not in _PLAIN for it in inputs_in(each)]
+    if hasattr(value, "__dataclass_fields__"):
+        return inputs_in([getattr(value, name, None) for name in value.__dataclass_fields__])
+    if (arrow := sys.modules.get("pyarrow")) and isinstance(value, arrow.Table):
+        numbers = (getattr(it, "value_type", it) for it in value.schema.types)
+        return list(compress(value.columns, map(arrow.types.is_integer, numbers)))
+    return []
+
+
+def on_host(inputs: Sequence[Any]) -> list[NDArray[Any]]:
+    tensors = iter(arrays_on_host([it for it in inputs if type(it) is Tensor]))
+    return [next(tensors) if type(it) is Tensor else _as_array(it) for it in inputs]
+
+
+def _as_array(column: Any) -> NDArray[Any]:
+    """Of a column of lists, their members end to end."""
+    if not isinstance(column, np.ndarray) and column.type.num_fields:
+        column = column.combine_chunks().flatten()
+    return np.asarray(column)

@@ -68,7 +68,7 @@ void PassShare::Leave() {
   interrupted_.clear();
   join_.Clear();
   error_.clear();
-  admitted_ = listing_wanted_ = has_sought_ = false;
+  admitted_ = listing_wanted_ = has_sought_ = looks_ahead_ = false;
   finished_at_ = new_parts_ = 0;
   finished_earlier_.reset();
   offer_.clear();
@@ -243,7 +243,8 @@ void PassShare::FillStep(pb::Step& step, uint64_t items_used, size_t unsaved_ste
   use.mutable_set_aside()->Assign(set_aside_.begin(), set_aside_.end());
   const uint64_t unclaimed = job_.ledger.pass_unclaimed();
   const uint64_t step_items = std::max(batch_, items_used);
-  const uint64_t ahead = FairlyAhead(job_, ahead_);
+  const bool holds_next = looks_ahead_ && step.bound() != kLockstep;
+  const uint64_t ahead = FairlyAhead(job_, std::max(ahead_, holds_next ? batch_ : 0));
   // The share must last until this step's commit is seen.
   use.set_want(step.bound() == kLockstep
                    ? step_items + std::min(ahead, MostAheadInLockstep(job_, step_items))

@@ -83,6 +83,8 @@ class PassShare {
   bool HasMoreThanOffer() const { return items_ > saved_ + unsaved_.items_used + OfferedItems(); }
   // If the open step uses none of its offer, that is to go to a worker that has more.
   void Decline() { declines_ = true; }
+  // The worker looks at its next step's items. Out of lockstep, it then holds those too.
+  void LookAhead() { looks_ahead_ = true; }
   // That of a step on the offer; none outside a pass.
   std::optional<pb::WorkerBeat::StepKind> StepKind() const;
   // How much of a whole batch that is; 1 outside a pass.
@@ -111,6 +113,7 @@ class PassShare {
   pb::Command::JoinPass join_;
   uint64_t batch_ = 0;
   uint64_t ahead_ = 0;
+  bool looks_ahead_ = false;
   uint64_t saved_ = 0;  // These four are as of the offer.
   std::optional<uint64_t> saved_examples_;
   Unsaved unsaved_;
