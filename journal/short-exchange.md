@@ -76,3 +76,108 @@ The runs above had it. Their previews lacked 5 or 6 steps of 78, which is the te
 | Streaming the tower in chunks | **The largest gain left**, up to 8 ms. A shard's stripe is one page here, and sums, optimizers and staging all work on whole pages. It did not fit the time |
 
 Nothing here shortens a wave on fast links, or in `tallowmere-small`. Both are bound by the cores, and we could measure neither.
+
+## A question for many machines
+
+In the race with 400 workers a step spends 45 to 90 ms in its reads, and the bytes explain about 35. One machine cannot show where the rest goes, since a wave's workers all want a core at once.
+So: **which hop holds that time, with a core for each worker and real compute?** Half of the race, 200 workers and 8 servers, has the same load on each link.
+
+## The answer
+
+Each process wrote the time of each hop. We lined up the machines' clocks by taking the quickest message from the coordinator to need 1 ms. The figures are medians, in ms after the release, of one run each.
+`quick` ran at its true speed on a quiet machine of 32 cores, at 21c6a163. The race is DCN, a little later, on virtual machines that lost up to 29% of their cores to others and whose traffic costs cores.
+
+| | `quick` | on 25 Gbit/s | the race |
+|---|---|---|---|
+| A worker pushes | -9 | -8 | -19 |
+| Its host's sum is ready | 4 | 4 | 3 |
+| A primary has enough hints | 22 | 8 | 16 |
+| It sends the preview | 26 | 11 | 25 |
+| A relay has that part | 37 | 12 | 30 |
+| It has all parts | 41 | 14 | 48 |
+| The worker computes | 43 | 18 | 48 |
+| A wave | 103 | 75 | 111 |
+
+**In the race the largest part is the wait for the slowest shard**, about 20 ms. It was mostly the same one or two. In one run those were the two servers that lost most of their cores. In two others it was the one on the active coordinator's machine,
+which sends a view to every worker just as its primary should make the preview. The making took 6 ms, and not the 2 that we had measured under Adam, because Shampoo ran again for each uncommitted wave.
+
+## What we changed then
+
+**A preview is prepared while its hints travel.** The earlier waves are applied to the towers when the wave is named, and each wave's sum is kept. Keeping the sums alone was our first try, and took the making only from 6.8 to 6.2 ms.
+
+**A relay copies each part to shared memory as it comes, in one piece.** It had copied hundreds of pieces after the last part, for about 2 ms by a profile. We did not time this by itself.
+
+**We tried previewing a wave of 64 steps or more from its first 60%**, scaled up (commit b474711d). This is not a smaller quorum: no step becomes late, and the next preview has them all. The error is noise in one update. Tables that reduce by sum must then be scaled too.
+A sample's norm is larger than the whole's, so its clip takes that extra noise out. The two numbers were not tuned. A sample of 30% gave `quick` about a point more than one of 50%, and we did not test its loss.
+
+In the race we switched the preparation every 16 waves and the sample every 8, in one run. A cell has 40 to 48 waves, so its mean is good to about 4 ms.
+
+| ms of a wave: mean, median | nine tenths of the hints | a sample |
+|---|---|---|
+| Not prepared | 127, 120 | 124, 118 |
+| Prepared | 116, 117 | 117, 109 |
+
+| seeds 1, 2, 3, for 200 clocks | nine tenths | a sample |
+|---|---|---|
+| Thousand examples a second | 979, 867, 985 | 1,038, 784, 963 |
+| Final loss | 0.48213, 0.48283, 0.48245 | 0.48238, 0.48259, 0.48258 |
+| Commits that were clipped, after clock 50 | 15, 15, 11 | 9, 15, 15 |
+
+So the sample costs no loss on DCN, and **gains nothing that we could measure in the race**, whose links are not full. We kept it at first for a point in `quick`, and then took it out: it made a preview of a sum table an estimate, where the promises allow only whole steps. The race at db6042d7 still had it. In these runs the race drew each batch twice.
+
+`quick` ran under `mode auto` on the quiet machine, three times in turn, with switches in one build of b474711d:
+
+| goodput, % | neither | prepared | and sampled | goal |
+|---|---|---|---|---|
+| `quick` | 51.0, 54.4, 55.1 | 54.9, 55.1, 54.3 | 56.0, 55.3, 55.7 | 60 |
+| On 25 Gbit/s | 69.2, 68.6, 69.3 | Not run | 71.2, 70.9, 70.8 | 75 |
+
+**Both goals are missed, and most of the rise from 47 and 64% is not from these two changes.** By then [rests waited for the preview](durable-lane.md), and the benchmark drew its keys inside its compute, where they had taken
+6 ms of all cores in each exchange. Before those, a sample of half had gained 3 to 4 points. Now the sample gains about one. A wave takes 86 ms, of which 29 lie after the release, and 13 of those in the download.
+
+## Still not built
+
+| idea | why not |
+|---|---|
+| One release for each host, which its aggregator passes on | **The next thing to try.** With 200 workers the views take 4 to 8 ms to make, and the last tenth arrive after 15 to 33 ms. We found it too late for a change of protocol |
+| A backup as a hedge for the slowest shard | It needs the hints too, which doubles the upload that every wave waits for |
+| Making previews off the apply lane | We expected much of it, since a tenth of them waited 17 ms. But those were the ones made again just after a commit. A wave's first waits 1 to 3 ms on average |
+| Previews that are pushed | The request arrives while the hints are still coming |
+| A preview before the release, from the hosts that are first | It would hide the wait for the quorum. But laps, late steps and rides are all counted from the release |
+| Towers in chunks | The sample let the download overlap the last 40% of the upload, and gained only a point |
+
+## The limit that remains
+
+We traced the three loads again at ef0f82f4, on a quiet machine of 32 cores. `quick` ran under `mode auto`, twice for each link, and the table has the second runs. `tallowmere-small` ran once, with previews.
+Times are medians, in ms after the release.
+
+| | `quick` | on 25 Gbit/s | `tallowmere-small` |
+|---|---|---|---|
+| A worker pushes | -7.8 | -6.7 | -18 |
+| Its host closes the sum | -0.6 | -0.6 | 1 |
+| The worker hears of the release; nine tenths have | 2.6; 5.2 | 2.0; 3.7 | 19; 36 |
+| The host's sum is ready | 3.0 | 2.4 | 8 |
+| A primary has enough hints | 16.0 | 5.4 | 22 |
+| It sends the preview | 18.6 | 8.0 | 23 |
+| A relay has all parts | 29.5 | 11.0 | 33 |
+| The worker computes | 31.9 | 13.7 | 41 |
+| A wave | 89 | 69 | 397 |
+| Its floor: compute, and the bytes on a server's link | 73 | 50 | 333 |
+| The wave that the goal needs | 80 | 64 | 386 |
+| Goodput, % | 53.2, 54.1 | 68.7, 69.8 | 82.8 |
+| Goal | 60 | 75 | 85 |
+
+**All three goals are missed.** In `quick` no single hop holds the gap. The links take what the floor says. The other 16 to 19 ms are a push of 1.7, the quorum's wait of 4, the host's sum of 3, the making of 2.5,
+2.5 from the relay to the compute, and the wakes between them. The goal needs over half of that gone, or fewer bytes. In the first run commits fell 7 ms before the release, and a tenth of the previews then began about 14 ms late, behind that round's apply.
+
+`tallowmere-small` needs 11 ms. Its largest part is the release, since a host that lacks a worker closes its sum only when it hears of that, and 800 views take 36 ms to arrive. With no log on disk it had 84.3%.
+
+We wrote two changes for these, **did not time either on a quiet machine, and so left both out**:
+
+| change | what it may gain, from the trace |
+|---|---|
+| One release for each host. A beat names the worker's relay, the coordinator sends that relay the quorum's part of each view, and the relay passes it on. A lost one is made good by the answer to the next beat | About 10 ms in `tallowmere-small`, 1 to 2 in `quick`, and part of the race's wait for its slowest shard |
+| A primary sums hints after each 256 KB, and not only at a wave's start and end | Under 1 ms |
+
+They also showed that two stories pass only under some timings, with or without the first change. `DoesNotStandForThePartOfAWaveThatHasCommitted` failed under 8 of 25, and we did not find out why.
+`KeepsNoStepThatWouldCloseTheGate` failed in 5 runs of 50. Its laggard, five times slower, probably ends before the others are at the gate, and may then ride. At seven times, all 50 passed.
