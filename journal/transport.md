@@ -62,6 +62,20 @@ We guessed that one `send` for each 16 KB record was much of the rest, and set `
 last record. In three alternating runs one connection went from 837-926 to 929-949 MiB/s, and eight
 connections from 2.6-4.1 to 2.2-3.7 GiB/s. That was not worth the code. Kernel TLS is untried.
 
+A later profile put 40% in the cipher, 33% in the kernel and 18% in `memmove`. So `TlsWire` now gathers a turn's records for one `send`, and reads ahead by itself.
+These are medians of five runs in turn, in CPU-seconds of both ends for a GB, at a load average of 50 to 130. Runs of one build spread by a quarter.
+
+| | 625 KB messages, OpenSSL 3.0 | 3.6 | 40 MB messages, 3.0 | 3.6 |
+|---|---|---|---|---|
+| Before | 2.09 | 1.85 | 2.5 | 1.8 |
+| One `send` for 256 KB | 1.98 | 1.62 | 2.1 | 1.6 |
+| That, with OpenSSL's smallest read-ahead | 2.03 | Not run | 2.4 | Not run |
+| **That, with our own read-ahead of 128 KB** | 1.97 | 1.54 | 2.2 | 1.3 |
+| No TLS | 0.50 | | 0.9 | |
+
+The read-ahead shows only once the cipher is quick. OpenSSL still copies each byte once on each side, and we once more. Only kernel TLS, which this machine's kernel lacks, or a record
+layer of our own would spare that, and we will not write one.
+
 A handshake costs 6 ms of CPU, and a fleet makes all of its handshakes at once. We started 800 workers on
 4 x 3 replicas (`paceline bench laggards`), with the load average at 130 to 320:
 
