@@ -28,6 +28,10 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Adam and FTRL when rounds are short](short-rounds-and-adam.md)
 - [The trim deadline](trim-deadline.md)
 - [The packed fleet](packed-fleet.md)
+- [The run at full size](full-size.md)
+- [A workers' host's memory](host-memory.md)
+- [Steps of many ids, from Python](many-ids.md)
+- [From preview to push](preview-to-push.md)
 
 ## Rounds and the data path
 
@@ -37,6 +41,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A shorter commit](short-commit.md)
 - [Making the data path fast](data-path.md)
 - [The transport](transport.md)
+- [What limits the flat-out loads](flat-out.md)
 - [How the client waits, and how Python reaches it](client-threads.md)
 - [Host groups by default](host-groups.md)
 - [A read that its worker may change, in a host group](private-reads.md)
