@@ -2,6 +2,8 @@
 
 Parquet files arrive, two trainers take them up, and a server follows. On the second day a file has
 wrong labels, and the job is rolled back. No process is restarted.
+
+Given an unused s3://BUCKET/FOLDER, it keeps the data, the checkpoints and the exports there.
 """
 
 import json
@@ -14,6 +16,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+import fsspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -55,19 +58,25 @@ def running(script: str, *arguments: object) -> Iterator["subprocess.Popen[str]"
 class Inbox:
     """The folder that the trainers watch."""
 
-    def __init__(self, folder: Path, trainers: list["subprocess.Popen[str]"]) -> None:
+    def __init__(self, folder: str, trainers: list["subprocess.Popen[str]"]) -> None:
         self.folder, self.trainers = folder, trainers
+        self.files, _ = fsspec.url_to_fs(folder)
+        self.rows = 0
 
-    def add(self, day: int, hour: int, wrong: bool = False) -> Path:
-        path = self.folder / f"day={day}" / f"{hour:02}.parquet"
-        path.parent.mkdir(parents=True, exist_ok=True)
-        pq.write_table(clicks(day, hour, wrong), path, row_group_size=1000)
+    def add(self, day: int, hour: int, wrong: bool = False) -> str:
+        path = f"{self.folder}/day={day}/{hour:02}.parquet"
+        with fsspec.open(path, "wb") as file:
+            pq.write_table(clicks(day, hour, wrong), file, row_group_size=1000)
+        self.rows += ROWS_A_FILE
         self.wait_until_trained()
         return path
 
+    def remove(self, path: str) -> None:
+        self.files.rm_file(path)
+        self.rows -= ROWS_A_FILE
+
     def wait_until_trained(self) -> None:
-        rows = ROWS_A_FILE * len(list(self.folder.rglob("*.parquet")))
-        while paceline.status()["examples"] < rows:
+        while paceline.status()["examples"] < self.rows:
             if any(trainer.poll() is not None for trainer in self.trainers):
                 sys.exit("a trainer has failed")
             time.sleep(0.2)
@@ -88,8 +97,8 @@ def report(event: str, server: "subprocess.Popen[str]", day: int) -> float:
     return loss
 
 
-def run_days(home: Path, inbox: Inbox, server: "subprocess.Popen[str]") -> None:
-    exports: list[Path] = []
+def run_days(home: str, inbox: Inbox, server: "subprocess.Popen[str]") -> None:
+    exports: list[str] = []
     for day in (1, 2, 3):
         report("morning", server, day)
         inbox.add(day, hour=9)
@@ -97,14 +106,14 @@ def run_days(home: Path, inbox: Inbox, server: "subprocess.Popen[str]") -> None:
         suspect = inbox.add(day, hour=13, wrong=day == 2)
         if report("afternoon", server, day) > 1.2 * usual:
             # The file goes first, or it would be trained again, as the morning's will be.
-            suspect.unlink()
-            paceline.restore(home / "checkpoints", replace=True)
+            inbox.remove(suspect)
+            paceline.restore(f"{home}/checkpoints", replace=True)
             inbox.wait_until_trained()
             report("rolled back", server, day)
         inbox.add(day, hour=17)
         report("night", server, day)
-        paceline.checkpoint(home / "checkpoints", keep=2)
-        exports.append(home / f"day{day}.safetensors")
+        paceline.checkpoint(f"{home}/checkpoints", keep=2)
+        exports.append(f"{home}/day{day}.safetensors")
         paceline.export(exports[-1], since=exports[-2] if day > 1 else None, averaged=True)
 
     offline, table = ClickModel().eval(), clicks(3, hour=24)
@@ -114,14 +123,15 @@ def run_days(home: Path, inbox: Inbox, server: "subprocess.Popen[str]") -> None:
 
 
 def main() -> None:
-    with tempfile.TemporaryDirectory() as home, paceline.local_cluster() as job:
+    with tempfile.TemporaryDirectory() as scratch, paceline.local_cluster() as job:
         os.environ.update(PACELINE_JOB=job, OMP_NUM_THREADS="1")
-        folder = Path(home, "clicks")
+        home = sys.argv[1].rstrip("/") if len(sys.argv) > 1 else scratch
+        folder = f"{home}/clicks"
         with running("train.py", folder) as first, running("train.py", folder) as second:
             inbox = Inbox(folder, [first, second])
             inbox.add(day=0, hour=17)  # A server needs a model to follow.
             with running("serve.py") as server:
-                run_days(Path(home), inbox, server)
+                run_days(home, inbox, server)
             with paceline.connect() as worker:
                 worker.stop_job()
 

@@ -64,7 +64,8 @@ def events(cluster):
     return "\n".join(each["text"] for each in said if each["kind"] == "pass")
 
 
-def warnings(cluster):
-    """Those about passes."""
+def warnings(cluster, name=None):
+    """Those about passes, or about one."""
+    start = "pass " if name is None else f"pass '{name}'"
     said = paceline.status(cluster.job)["warnings"]
-    return "".join(each for each in said if each.startswith("pass "))
+    return "".join(each for each in said if each.startswith(start))

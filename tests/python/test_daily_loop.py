@@ -1,8 +1,12 @@
 import re
 
+import pytest
 
-def test_three_days_with_a_rollback_and_a_server_that_follows(python, repository):
-    with python(repository / "examples" / "daily" / "three_days.py") as process:
+
+@pytest.mark.parametrize("home", ["folder", "bucket"])
+def test_three_days_with_a_rollback_and_a_server_that_follows(python, repository, home, request):
+    arguments = [request.getfixturevalue("bucket") / "daily"] if home == "bucket" else []
+    with python(repository / "examples" / "daily" / "three_days.py", *arguments) as process:
         output, _ = process.communicate()
     assert process.returncode == 0
     lines = re.findall(r"day (\d), ([a-z ]+): (\d+) examples trained, served loss (\S+)", output)

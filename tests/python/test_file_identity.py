@@ -499,7 +499,7 @@ def test_a_half_trained_file_goes_on_from_another_level_of_its_table(cluster, fo
 
 
 def test_a_url_is_refused_at_once():
-    for place in "s3://bucket/clicks", ["clicks", "gs://bucket/clicks"]:
+    for place in "abfs://bucket/clicks", ["clicks", "gs://bucket/clicks"]:
         with pytest.raises(ValueError, match="://bucket/clicks"):
             paceline.FilePass("p", place, 8, wait=60)
 

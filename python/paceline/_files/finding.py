@@ -2,92 +2,69 @@
 
 import glob
 import itertools
-import json
 import os
-import re
 import stat
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
-from functools import cache, cached_property
+from functools import cache
 from pathlib import Path
 
 from paceline._errors import InvalidArgument
-from paceline._files import stream_log
-from paceline._files.data_file import describe, number_of, stamp_of
+from paceline._files.data_file import describe
+from paceline._files.finding_objects import BucketPlace
+from paceline._files.found import Found, Troubles, is_skipped
+from paceline._files.logs import Logs, name_missing
 from paceline._files.options import FilePass
 from paceline._files.order import order_of_name
-from paceline._files.partitions import Partition, last_keys, values_in
-from paceline._files.survey import shown
-
-# How Spark, Hadoop, rsync, rclone, browsers and editors name markers and unfinished files.
-_HIDDEN = re.compile(
-    r"^[._]|~$|[._]gstmp$"
-    r"|\.(tmp|temp|part|partial|filepart|_copying_|in-?progress|incomplete|uploading|aria2"
-    r"|(cr)?download(ing)?)$",
-    re.IGNORECASE,
-)
-# A partition's value may end in any word. These few may also mean that it is being written.
-_STAGED = re.compile(r"\.(tmp|_copying_|in-?progress)$", re.IGNORECASE)
+from paceline._files.partitions import values_in
+from paceline._files.paths import FilePath
 
 DANGLING = "is a link to a file that is not there"
 
 
 @dataclass(frozen=True)
-class Found:
+class _OnDisk(Found):
     path: Path
-    folders: tuple[str, ...]  # Those below the place that the user gave.
     status: os.stat_result
-    links: tuple[str, ...] = ()  # The names of all that lead to it, if there are several.
-    unread: tuple[str, ...] = ()  # The keys of `folders` that the pass's `columns` leave out.
-
-    @cached_property
-    def stamp_on_disk(self) -> int:
-        return stamp_of(self.path, self.status)
-
-    @cached_property
-    def stamp(self) -> int:
-        """The job wants no read of a file whose stamp it knows, so this also covers the unread
-        keys, for which a read gives a hash of their own."""
-        if not self.unread:
-            return self.stamp_on_disk
-        return number_of(json.dumps([self.stamp_on_disk, *self.unread]).encode())
-
-    @cached_property
-    def shown(self) -> str:
-        return shown(self.path)
-
-    @property
-    def place(self) -> Path:
-        """The folder that `folders` are in."""
-        return Path(*self.path.parts[: max(len(self.path.parts) - len(self.folders) - 1, 1)])
-
-    @property
-    def partition(self) -> Partition:
-        """The one that it lies in, whether the pass is given that or its table."""
-        return values_in(last_keys(self.path.parent.parts)) | values_in(self.folders)
-
-    @property
-    def wider_partitions(self) -> list[Partition]:
-        """Those that it would lie in if the pass were given a folder further up."""
-        keys = [name for name in self.path.parent.parts if "=" in name]
-        own = self.partition
-        partitions = (values_in(keys[first:]) for first in reversed(range(len(keys))))
-        return [each for each in partitions if len(each) > len(own)]
 
 
-def find_files(options: FilePass, troubles: dict[Path, str], is_first: bool) -> list[Found]:
+def find_files(
+    options: FilePass, in_buckets: dict[str, BucketPlace], troubles: Troubles, is_first: bool
+) -> list[Found]:
     """Each file once, however many paths lead to it. Adds to `troubles` what it cannot reach."""
     places = options.places()
+    objects: dict[FilePath, Found] = {}
+    for file in (file for place in in_buckets.values() for file in place.find(troubles)):
+        # Of places that overlap, the one that gives it more columns counts.
+        if file.path not in objects or len(file.partition) > len(objects[file.path].partition):
+            objects[file.path] = file
     # Later on, a file that is gone may have been trained. If not, the job sets it aside.
     if is_first and not options.wait:
-        absent = [each for each in places if each == glob.escape(each) and not os.path.exists(each)]
-        if absent and len(absent) == len(places):
-            raise InvalidArgument(f"there is no file or folder {absent[0]!r}")
-        troubles |= {Path(each): "is not there" for each in absent}
-        for each in places if len(places) > 1 else ():
-            if not os.path.exists(each) and not any(glob.iglob(_pattern(each)[0], recursive=True)):
-                troubles.setdefault(Path(each), "matches no file")
+        _name_empty_places(places, in_buckets, troubles)
+    on_disk = _find_on_disk([each for each in places if each not in in_buckets], troubles)
+    files = [*on_disk, *objects.values()]
+    return files if options.columns is None else _with_unread(files, options.columns)
+
+
+def _name_empty_places(
+    places: list[str], in_buckets: dict[str, BucketPlace], troubles: Troubles
+) -> None:
+    def is_empty(place: str) -> bool:
+        if place in in_buckets:
+            return in_buckets[place].is_empty
+        pattern = _pattern(place)[0]
+        return not os.path.exists(place) and not any(glob.iglob(pattern, recursive=True))
+
+    is_plain = {each: each == glob.escape(each) for each in places}
+    if places and all(is_plain[each] and is_empty(each) for each in places):
+        raise InvalidArgument(f"there is no file or folder {places[0]!r}")
+    for each in filter(is_empty, places if len(places) > 1 else ()):
+        cause = "is not there" if is_plain[each] else "matches no file"
+        troubles[each if each in in_buckets else Path(each)] = cause
+
+
+def _find_on_disk(places: list[str], troubles: Troubles) -> list[_OnDisk]:
     files, links = _list(places, troubles)
     reals = _real_paths(files, links)
     if any(_keys_in(real) != _keys_in(os.fspath(path)) for path, real in reals.items()):
@@ -97,8 +74,7 @@ def find_files(options: FilePass, troubles: dict[Path, str], is_first: bool) -> 
         files, links = _list(places, troubles)
         reals = _real_paths(files, links)
         files = [file for file in files if reals[file.path] in seen]
-    files = _without_links(files)
-    return files if options.columns is None else _with_unread(files, options.columns)
+    return _without_links(files)
 
 
 def _with_unread(files: list[Found], columns: Sequence[str]) -> list[Found]:
@@ -109,7 +85,7 @@ def _with_unread(files: list[Found], columns: Sequence[str]) -> list[Found]:
     return [replace(file, unread=unread[file.folders]) for file in files]
 
 
-def _real_paths(files: list[Found], links: set[Path]) -> dict[Path, str]:
+def _real_paths(files: list[_OnDisk], links: set[Path]) -> dict[Path, str]:
     real_folder = cache(os.path.realpath)
 
     def real(path: Path) -> str:
@@ -123,11 +99,11 @@ def _keys_in(path: str) -> list[str]:
     return [name for name in path.split(os.sep)[:-1] if "=" in name]
 
 
-def _list(places: list[str], troubles: dict[Path, str]) -> tuple[list[Found], set[Path]]:
+def _list(places: list[str], troubles: Troubles) -> tuple[list[_OnDisk], set[Path]]:
     """Every path to a file, and those among them that are links themselves."""
     links: set[Path] = set()
-    files: list[Found] = []
-    logs = _Logs()
+    files: list[_OnDisk] = []
+    logs = _LogsOnDisk()
     for place in places:
         for path, folders in _paths_in(place, logs, troubles):
             try:
@@ -142,7 +118,7 @@ def _list(places: list[str], troubles: dict[Path, str]) -> tuple[list[Found], se
                 troubles[path] = describe(error)
                 continue
             if stat.S_ISREG(status.st_mode):
-                files.append(Found(_absolute(path), folders, status))
+                files.append(_OnDisk(_absolute(path), folders, status))
     return files, links
 
 
@@ -151,11 +127,11 @@ def _absolute(path: Path) -> Path:
     return path.parent.resolve() / path.name if ".." in path.parts else path.absolute()
 
 
-def _without_links(files: list[Found]) -> list[Found]:
+def _without_links(files: list[_OnDisk]) -> list[_OnDisk]:
     alike = defaultdict(list)
     for file in files:
         alike[file.status.st_ino, file.status.st_size, file.status.st_mtime_ns].append(file)
-    same: dict[object, list[Found]] = defaultdict(list)
+    same: dict[object, list[_OnDisk]] = defaultdict(list)
     for file in files:
         status = file.status
         key: object = file.path
@@ -167,7 +143,7 @@ def _without_links(files: list[Found]) -> list[Found]:
     return [file for links in same.values() for file in _one_a_partition(links)]
 
 
-def _one_a_partition(links: list[Found]) -> list[Found]:
+def _one_a_partition(links: list[_OnDisk]) -> list[_OnDisk]:
     """Links in two partitions give other rows, as copies there would. A path is only another way
     to the file if it leads through another listed one, as `day=latest` does, or if it gives fewer
     columns. A real path goes before a link."""
@@ -177,7 +153,7 @@ def _one_a_partition(links: list[Found]) -> list[Found]:
         tuple(each.path.name for each in links),
         max(len(each.partition) for each in links),
     )
-    kept: dict[frozenset[tuple[str, str | None]], Found] = {}
+    kept: dict[frozenset[tuple[str, str | None]], _OnDisk] = {}
     fullest = [each for each in links if len(each.partition) == most]
     routes = {each.path: _route(each.path) for each in fullest}
     for file in sorted(
@@ -207,47 +183,21 @@ def _links_in(path: Path) -> Iterator[Path]:
             yield from _links_in(link.parent / link.readlink())
 
 
-class _Logs:
-    """Knows the folders whose files count only if a log says so. It serves for one listing."""
-
+class _LogsOnDisk(Logs):
     def __init__(self) -> None:
-        self._around = cache(self._find_around)
+        super().__init__(lambda folder: os.path.isdir(str(folder)))
         self.of = cache(self._of)
 
-    def _of(self, folder: Path) -> tuple[set[Path] | None, Path]:
+    def _of(self, folder: Path) -> tuple[set[FilePath] | None, Path]:
         """The committed files, and the folder's path among them: it may be reached by a link."""
         for each in Path(os.path.abspath(folder)), Path(os.path.realpath(folder)):
-            if (committed := self._around(each)) is not None:
+            if (committed := self.around(each)) is not None:
                 break
         return committed, each
 
-    def _find_around(self, folder: Path) -> set[Path] | None:
-        _refuse_table(folder)
-        if os.path.isdir(folder / stream_log.LOG):
-            return stream_log.committed_files(folder)
-        return None if folder == folder.parent else self._around(folder.parent)
-
-
-def _refuse_table(folder: Path) -> None:
-    """A table deletes, updates and compacts by writing old rows to new files."""
-    if os.path.isdir(folder / "_delta_log"):
-        raise InvalidArgument(
-            f"{folder} is a Delta table, so its files are not just its rows. Write "
-            f"paceline.TablePass(name, {str(folder)!r}, batch). Under the same name, it goes on "
-            "with a pass that FilePass began before release 0.8.0"
-        )
-    metadata = folder / "metadata"
-    is_iceberg = os.path.isdir(metadata) and any(metadata.glob("*.metadata.json"))
-    if is_iceberg or os.path.isdir(folder / ".hoodie"):
-        raise InvalidArgument(
-            f"{folder} is {'an Iceberg' if is_iceberg else 'a Hudi'} table, so its files are not "
-            "just its rows. Write its rows out as plain Parquet, or give the pass a list of the "
-            "table's live files"
-        )
-
 
 def _paths_in(
-    place: str, logs: _Logs, troubles: dict[Path, str]
+    place: str, logs: _LogsOnDisk, troubles: Troubles
 ) -> Iterator[tuple[Path, tuple[str, ...]]]:
     """Each with its folders below the place."""
     if os.path.isfile(place):
@@ -263,13 +213,13 @@ def _paths_in(
     for match in map(Path, matches):
         is_folder = match.is_dir()
         steps = [(match, is_folder), *((each, True) for each in match.parents)]
-        if any(each.name not in own and _is_skipped(each, kind, troubles) for each, kind in steps):
+        if any(each.name not in own and is_skipped(each, kind, troubles) for each, kind in steps):
             continue
         if is_folder:
             committed, folder = logs.of(match)
-            for path in committed or ():
-                if path.is_relative_to(folder) and not path.exists():
-                    troubles[path] = "is in its table's log, but is gone"
+            logged = (Path(str(each)) for each in committed or ())
+            inside = (each for each in logged if each.is_relative_to(folder))
+            name_missing((each for each in inside if not each.exists()), troubles)
         for path in _walk(match, (), troubles) if is_folder else [match]:
             committed, folder = logs.of(path.parent)
             if committed is None or folder / path.name in committed:
@@ -287,16 +237,7 @@ def _pattern(place: str) -> tuple[str, int]:
     return pattern + os.sep * place.endswith(os.sep) if names else place, depth
 
 
-def _is_skipped(path: Path, is_folder: bool, troubles: dict[Path, str]) -> bool:
-    name = path.name
-    if not is_folder or "=" not in name or name.startswith("."):
-        return bool(_HIDDEN.search(name))
-    if is_staged := bool(_STAGED.search(name)):
-        troubles[path] = "is named as an unfinished folder. If it is whole, give the pass its path"
-    return is_staged
-
-
-def _walk(folder: Path, above: tuple[str, ...], troubles: dict[Path, str]) -> Iterator[Path]:
+def _walk(folder: Path, above: tuple[str, ...], troubles: Troubles) -> Iterator[Path]:
     if (real := os.path.realpath(folder)) in above:  # A link that leads back up.
         return
     try:
@@ -309,5 +250,5 @@ def _walk(folder: Path, above: tuple[str, ...], troubles: dict[Path, str]) -> It
     for entry in entries:
         path = Path(entry.path)
         is_folder = os.path.isdir(entry) if entry.is_symlink() else entry.is_dir()
-        if not _is_skipped(path, is_folder, troubles):
+        if not is_skipped(path, is_folder, troubles):
             yield from _walk(path, (*above, real), troubles) if is_folder else [path]

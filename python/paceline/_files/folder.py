@@ -1,18 +1,21 @@
 """Plain files as the source of a pass. The workers share out the first read of each."""
 
-import os
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
 from paceline._files.data_file import DataFile, Pulse, Unusable, describe
 from paceline._files.failures import Failures
-from paceline._files.finding import DANGLING, Found, find_files
+from paceline._files.finding import DANGLING, find_files
+from paceline._files.finding_objects import BucketPlace
 from paceline._files.formats import TEXT
+from paceline._files.found import Found, Troubles
 from paceline._files.kin import FirstRead, TextKin
 from paceline._files.options import FilePass
+from paceline._files.paths import FilePath, is_there, path_of
 from paceline._files.reading import Hashed, Reader
 from paceline._files.resting import RESTLESS, Rest, is_as_found, refuse_download
+from paceline._files.s3 import S3, SCHEME
 from paceline._files.source import Part, Source, place_in_shuffle
 from paceline._files.survey import Findings, Halted, Message, Survey, encode, fault, shown
 
@@ -23,6 +26,7 @@ _CLAIMS_OFFERED = 16  # Other workers may have taken the first few by then.
 _SECONDS_BETWEEN_RENEWALS = 2.0
 _SECONDS_TO_DOUBT_A_CLAIM = 4.0
 _SHORTEST_NAP, _LONGEST_NAP = 0.005, 0.25
+_MOST_SECONDS_BETWEEN_PAID_LOOKS = 30.0  # Each worker's listing of a bucket costs money.
 
 
 class Folder(Source):
@@ -31,10 +35,14 @@ class Folder(Source):
         self.fingerprint = options.fingerprint()
         self.place = str(options.files)
         self._options, self._rest = options, Rest()
+        self._s3 = S3()
+        urls = [place for place in options.places() if place.startswith(SCHEME)]
+        self._in_buckets = {url: BucketPlace(url, self._s3) for url in urls}
+        self.most_seconds_unseen = _MOST_SECONDS_BETWEEN_PAID_LOOKS if urls else 0.0
         self._files: list[Found] | None = None  # In the order in which the pass is to take them.
         self._hashed = Hashed()
         self._reader = Reader(options, [], self._hashed)
-        self._by_shown: dict[str, Path] = {}
+        self._by_shown: dict[str, FilePath] = {}
         self._surveyed: set[int] = set()  # Stamps.
         self._failures = Failures()
         self._restless: set[str] = set()
@@ -46,14 +54,14 @@ class Folder(Source):
         self._late: set[str] | None = None
 
     def look(self) -> bool:
-        troubles: dict[Path, str] = {}
-        files = find_files(self._options, troubles, is_first=self._files is None)
+        troubles: Troubles = {}
+        files = find_files(self._options, self._in_buckets, troubles, is_first=self._files is None)
         if (seed := self._options.shuffle) is not None:
             files.sort(key=lambda file: place_in_shuffle(Path(*file.folders, file.path.name), seed))
         self._files, self._reader = files, Reader(self._options, files, self._hashed)
         self._by_shown = {file.shown: file.path for file in files}
         earlier_troubles = self.troubles
-        self.troubles = {shown(path): cause for path, cause in troubles.items()}
+        self.troubles = {shown(str(path)): cause for path, cause in troubles.items()}
         self.paths = [file.shown for file in files if file.status.st_size]
         self._rest.look(files)
         self._failures.look(file.stamp for file in files)
@@ -82,7 +90,7 @@ class Folder(Source):
         self._tell_if_whole(survey)
 
     def open(self, part: Part) -> DataFile:
-        return self._reader.open(part, self._by_shown.get(part.path, Path(part.path)))
+        return self._reader.open(part, self._by_shown.get(part.path, path_of(part.path, self._s3)))
 
     def distrust(self, part: Part) -> None:
         self._failures.note(part.stamp, is_proved_bad=False)
@@ -126,7 +134,7 @@ class Folder(Source):
         readings += [
             fault(path, "")
             for path in named
-            if path not in self._by_shown and not os.path.lexists(path)
+            if path not in self._by_shown and not is_there(path_of(path, self._s3))
         ]
         if readings or survey.lost:
             self._tell(survey, readings=readings, lost=list(map(encode, survey.lost)))

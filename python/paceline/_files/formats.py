@@ -1,8 +1,7 @@
 """Tells a file's format by its first bytes."""
 
-from pathlib import Path
-
 from paceline._files.data_file import Unusable
+from paceline._files.paths import FilePath
 
 # The job stores these as the kind of a pass's files.
 PARQUET, TEXT = "parquet", "text"
@@ -16,10 +15,10 @@ _OTHER_FORMATS = {
 }
 
 
-def kind_of(path: Path) -> str:
+def kind_of(path: FilePath) -> str:
     if path.suffix == ".parquet":
         return PARQUET
-    with path.open("rb") as file:
+    with path.open("rb", buffering=0) as file:
         start = file.read(8)
     for magic, name in _OTHER_FORMATS.items():
         if start.startswith(magic):

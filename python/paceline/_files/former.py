@@ -5,12 +5,12 @@ import itertools
 import os
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from pathlib import Path
 from typing import Any
 
-from paceline._files.data_file import Pulse, Unusable, blocks_of, number_of
+from paceline._files.data_file import Pulse, Unusable, blocks_of, number_of, on_disk
 from paceline._files.parquet import arrow
 from paceline._files.partitions import values_in
+from paceline._files.paths import FilePath
 from paceline._files.survey import Message, short
 from paceline._files.text import Text, cut
 from paceline._files.unpacking import Streams, open_unpacked, unpacker_of
@@ -25,7 +25,7 @@ _ITEMS_PER_PACKED_BYTE = 16
 _LARGEST_UNPACKED_PIECE = 256 << 20
 
 
-def former_keys(path: Path, names: Iterable[str], rows: int | None) -> Message:
+def former_keys(path: FilePath, names: Iterable[str], rows: int | None) -> Message:
     """The FormerKeys of ledger.proto, for Parquet with so many `rows`, or else for text."""
     status, mark = path.stat(), mark_of(path)
     keys: Message = {
@@ -40,7 +40,7 @@ def former_keys(path: Path, names: Iterable[str], rows: int | None) -> Message:
     return keys | {"items": items, "layout": number_of(size), "opening": _opening_of(path)}
 
 
-def former_hashes(path: Path, pulse: Pulse) -> Message:
+def former_hashes(path: FilePath, pulse: Pulse) -> Message:
     """The rest of those keys, which tell files with the same two ends apart."""
     if _is_small(path):
         return {}
@@ -50,16 +50,16 @@ def former_hashes(path: Path, pulse: Pulse) -> Message:
     return {"sample": _number(mark_of(path)), "whole": _number(whole.hexdigest())}
 
 
-def mark_of(path: Path, size: int | None = None) -> str:
+def mark_of(path: FilePath, size: int | None = None) -> str:
     """A hash of its size and of both its ends, or of those that it had at that size."""
-    with path.open("rb") as file:
+    with path.open("rb", buffering=_SAMPLE_BYTES) as file:
         start = file.read(_SAMPLE_BYTES)[:size]
         size = file.seek(0, os.SEEK_END) if size is None else size
         file.seek(size - len(start))
         return _digest(b"%d %s%s" % (size, start, file.read(len(start))))
 
 
-def start_of_growth(path: Path, origins: list[Message]) -> int:
+def start_of_growth(path: FilePath, origins: list[Message]) -> int:
     """The bytes that the file's part left out, as lines of its shorter forms. 0 if in doubt."""
     mark, size = _number(mark_of(path)), path.stat().st_size
     own = [each for each in origins if int(each["mark"]) == mark]
@@ -79,7 +79,7 @@ def start_of_growth(path: Path, origins: list[Message]) -> int:
         return file.seek(most - 1) + len(file.readline())
 
 
-def former_traces(path: Path, rows: int | None, pulse: Pulse) -> list[str]:
+def former_traces(path: FilePath, rows: int | None, pulse: Pulse) -> list[str]:
     """More names for its FormerKeys, which outlast a new name, time and packing."""
     if rows is None:
         marks = [_unpacked_mark_of(path, pulse)] if unpacker_of(path) else []
@@ -91,7 +91,7 @@ def former_traces(path: Path, rows: int | None, pulse: Pulse) -> list[str]:
 class FormerPackedText(Text):
     """A piece was 1 MiB of the compressed bytes, and had the lines that those complete."""
 
-    def __init__(self, path: Path, header: bool) -> None:
+    def __init__(self, path: FilePath, header: bool) -> None:
         super().__init__(path, 0, header, in_order=True)
         pieces = cut(path.stat().st_size, _PACKED_PIECE_BYTES)
         self.sizes = [_ITEMS_PER_PACKED_BYTE * each for each in pieces]
@@ -120,12 +120,12 @@ class FormerPackedText(Text):
                 yield lines
 
 
-def _is_small(path: Path) -> bool:
+def _is_small(path: FilePath) -> bool:
     """Whether its two ends are all of it."""
     return path.stat().st_size <= 2 * _SAMPLE_BYTES
 
 
-def _unpacked_mark_of(path: Path, pulse: Pulse) -> str:
+def _unpacked_mark_of(path: FilePath, pulse: Pulse) -> str:
     with open_unpacked(path) as file:
         start = end = file.read(_SAMPLE_BYTES)
         size = len(start)
@@ -135,7 +135,7 @@ def _unpacked_mark_of(path: Path, pulse: Pulse) -> str:
     return _digest(b"%d %s%s" % (size, start, end))
 
 
-def _heads_of(path: Path, rows: int) -> list[str]:
+def _heads_of(path: FilePath, rows: int) -> list[str]:
     """Hashes of its first rows with each choice of its folders, which the pass's options made."""
     if not (first_rows := _first_rows_of(path, min(rows, _HEAD_ROWS))):
         return []
@@ -148,10 +148,14 @@ def _heads_of(path: Path, rows: int) -> list[str]:
     ]
 
 
-def _first_rows_of(path: Path, count: int) -> list[Any]:
+def _first_rows_of(path: FilePath, count: int) -> list[Any]:
     rows: list[Any] = []
     # Not every value has a form in Python, and such a table had no head.
-    with suppress(Exception), arrow().parquet.ParquetFile(path) as file:
+    with (
+        on_disk(path, lambda: None) as local,
+        suppress(Exception),
+        arrow().parquet.ParquetFile(local) as file,
+    ):
         for batch in file.iter_batches(count, use_threads=False):
             rows += zip(*map(_values_of, batch.columns), strict=True)
             if len(rows) >= count:
@@ -174,7 +178,7 @@ def _number(hexadecimal: str) -> int:
     return int(hexadecimal[:16], 16) | 2
 
 
-def _footer_of(path: Path) -> bytes:
+def _footer_of(path: FilePath) -> bytes:
     with path.open("rb") as file:
         end = file.seek(-8, os.SEEK_END)
         length = int.from_bytes(file.read(4), "little")
@@ -182,7 +186,7 @@ def _footer_of(path: Path) -> bytes:
         return file.read(length)
 
 
-def _opening_of(path: Path) -> int:
+def _opening_of(path: FilePath) -> int:
     with open_unpacked(path) as file:
         line, rest = file.readline(_LONGEST_FIRST_LINE), file.read(_OPENING_BYTES)
     return number_of(line + rest) if line.endswith(b"\n") and len(rest) == _OPENING_BYTES else 0

@@ -8,11 +8,11 @@ import itertools
 import json
 from dataclasses import dataclass
 from functools import cached_property
-from pathlib import Path
 
 from paceline._files.data_file import HASH_BYTES, Pulse, Summary, number_of
-from paceline._files.finding import Found
 from paceline._files.former import start_of_growth
+from paceline._files.found import Found
+from paceline._files.paths import FilePath
 from paceline._files.survey import Message, Survey, encode
 from paceline._files.text import OPENING_BYTES
 from paceline._files.unpacking import open_unpacked
@@ -80,7 +80,7 @@ def _is_telling(lines: bytes) -> bool:
     return sum(map(len, rows)) >= _TELLING_BYTES
 
 
-def _is_kin_of_wide(path: Path, start: bytes, hashes: set[bytes], pulse: Pulse) -> bool:
+def _is_kin_of_wide(path: FilePath, start: bytes, hashes: set[bytes], pulse: Pulse) -> bool:
     """A `start` that several of its rows have proves nothing, but all of a known file does."""
     with open_unpacked(path) as file:
         if not any(line.startswith(start) for line in itertools.islice(file, 2, _LINES_COMPARED)):

@@ -4,10 +4,10 @@ import itertools
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from pathlib import Path
 from urllib.parse import unquote
 
 from paceline._files.parquet import arrow
+from paceline._files.paths import FilePath
 from paceline._files.survey import shown
 
 Partition = dict[str, str | None]
@@ -25,7 +25,7 @@ def last_keys(folders: Sequence[str]) -> list[str]:
     return list(itertools.takewhile(lambda name: "=" in name, reversed(folders)))[::-1]
 
 
-def integer_keys(paths: Iterable[Path]) -> set[str]:
+def integer_keys(paths: Iterable[FilePath]) -> set[str]:
     """Those whose values are all whole numbers, as pyarrow infers it."""
     values = defaultdict(set)
     for folder in {path.parent for path in paths}:

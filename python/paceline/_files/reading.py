@@ -8,8 +8,8 @@ The details of a Parquet part have the values of all its "folders", the keys of 
 
 import base64
 import hashlib
+import itertools
 import json
-import os
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
@@ -27,9 +27,9 @@ from paceline._files.data_file import (
     Unusable,
     Unverified,
     blocks_of,
+    on_disk,
     stamp_of,
 )
-from paceline._files.finding import Found
 from paceline._files.formats import PARQUET, TEXT, kind_of
 from paceline._files.former import (
     FormerPackedText,
@@ -38,10 +38,12 @@ from paceline._files.former import (
     former_traces,
     mark_of,
 )
+from paceline._files.found import Found
 from paceline._files.kin import FirstRead
 from paceline._files.options import FilePass
 from paceline._files.parquet import Parquet, arrow, footer_of, names_in, schema_of
 from paceline._files.partitions import Partition, integer_keys, values_in
+from paceline._files.paths import FilePath, is_there, latest
 from paceline._files.source import Part
 from paceline._files.survey import Message, encode, reading, short, shown
 from paceline._files.text import Text, summarize_text
@@ -60,7 +62,7 @@ class Hashed:
     marks: dict[int, str] = field(default_factory=dict)  # Hashes of their ends.
     has_hash: dict[tuple[int, bytes], bool] = field(default_factory=dict)
     errors: dict[int, OSError] = field(default_factory=dict)  # Each survey tries these again.
-    wanted: dict[Part, Path] = field(default_factory=dict)  # Of the next survey.
+    wanted: dict[Part, FilePath] = field(default_factory=dict)  # Of the next survey.
 
 
 class Reader:
@@ -93,7 +95,8 @@ class Reader:
         if own_kind != kind:
             raise Unusable(f"is not {'Parquet' if kind == PARQUET else 'text'}, as the others are")
         if kind == PARQUET:
-            summary, details = self._read_parquet(file, pulse)
+            with on_disk(path, pulse) as local:
+                summary, details = self._read_parquet(file, local, pulse)
             name = "/".join([*(each for each in file.folders if "=" in each), name])
         else:
             summary = summarize_text(path, self._options.header, pulse)
@@ -106,15 +109,15 @@ class Reader:
             keys["names"] += former_traces(path, rows, pulse)
             former["former"] = keys | former_hashes(path, pulse)
             details["mark"] = mark_of(path)
-        name = f"{short(shown(path.relative_to(self._top)))}#{summary.hash.hex()}#1"
+        name = f"{short(shown(Path(*path.parts[self._depth_of_top :])))}#{summary.hash.hex()}#1"
         hashes = b"".join([summary.hash, *summary.aliases])
         source = {"hash": encode(hashes), "opening": summary.opening, "stamp": file.stamp}
         message = reading(name, file.shown, summary.items, details, **source) | former
         return FirstRead(file, message, summary)
 
-    def open(self, part: Part, path: Path) -> DataFile:
+    def open(self, part: Part, path: FilePath) -> DataFile:
         """Hashes the file again unless its stamp is the part's."""
-        details, header = part.details, self._options.header
+        details, header, path = part.details, self._options.header, latest(path)
         stamp, hashed = stamp_of(path, status := path.stat()), self._hashed
         is_as_hashed = stamp == part.stamp or stamp == self._stamps_on_disk.get(part.stamp)
         if not is_as_hashed and (stamp, part.hash) not in hashed.has_hash:
@@ -150,15 +153,16 @@ class Reader:
     def verify_wanted(self, pulse: Pulse) -> None:
         """Hashes the files that were too large for `open` to."""
         hashed = self._hashed
-        for part, path in hashed.wanted.copy().items():
+        for part, wanted in hashed.wanted.copy().items():
             stamp = 0
             try:
+                path = latest(wanted)
                 self._verify(part, path, stamp := stamp_of(path, path.stat()), pulse)
                 del hashed.wanted[part]
             except OSError as error:
                 hashed.errors[stamp] = error
 
-    def _verify(self, part: Part, path: Path, stamp: int, pulse: Pulse) -> None:
+    def _verify(self, part: Part, path: FilePath, stamp: int, pulse: Pulse) -> None:
         digest = b""
         with suppress(Unusable):
             if "folders" in (details := part.details):
@@ -167,8 +171,8 @@ class Reader:
                 digest = summarize_text(path, self._options.header, pulse).hash
         self._hashed.has_hash[stamp, part.hash] = digest == part.hash
 
-    def _read_parquet(self, file: Found, pulse: Pulse) -> tuple[Summary, Message]:
-        parquet = Parquet(file.path, self._options.columns)
+    def _read_parquet(self, file: Found, local: Path, pulse: Pulse) -> tuple[Summary, Message]:
+        parquet = Parquet(local, self._options.columns)
         folders, below = values_in(file.path.parent.parts), values_in(file.folders)
         partition = file.partition
         details: Message = {"folders": folders, "below": list(below), "partition": partition}
@@ -181,7 +185,7 @@ class Reader:
         parquet.check(pulse)
         rows = sum(parquet.sizes)
         partitions = [partition, *file.wider_partitions, *self._partition_as_read(file)]
-        own, *aliases = _hash_parquet(file.path, partitions, pulse)
+        own, *aliases = _hash_parquet(local, partitions, pulse)
         return Summary(own, rows, rows, parquet.piece, aliases=aliases), details
 
     def _partition_as_read(self, file: Found) -> list[Partition]:
@@ -194,7 +198,7 @@ class Reader:
     def _has_twin(self, file: Found) -> bool:
         """Whether a file with its size and its ends lies in another partition."""
         twins = self._by_mark.get(self._marks.get(file.stamp, ""), ())
-        return any(each.partition != file.partition and each.path.exists() for each in twins)
+        return any(each.partition != file.partition and is_there(each.path) for each in twins)
 
     @cached_property
     def _by_mark(self) -> dict[str, list[Found]]:
@@ -224,9 +228,10 @@ class Reader:
         return parquet
 
     @cached_property
-    def _top(self) -> str:
-        """The folder that has all the given places. A rollback names files by their paths in it."""
-        return os.path.commonpath({each.place for each in self._files})
+    def _depth_of_top(self) -> int:
+        """Of the folder that has all the given places. A rollback names files by paths in it."""
+        levels = zip(*{each.place for each in self._files}, strict=False)
+        return len(list(itertools.takewhile(lambda names: len(set(names)) == 1, levels)))
 
     @cached_property
     def _keys_below(self) -> set[str]:
@@ -280,7 +285,7 @@ def _types_in(fields: Iterable[Any]) -> dict[str, Any]:
     return {field.name: field.type for field in fields}
 
 
-def _hash_parquet(path: Path, partitions: Iterable[Partition], pulse: Pulse) -> list[bytes]:
+def _hash_parquet(path: FilePath, partitions: Iterable[Partition], pulse: Pulse) -> list[bytes]:
     """Its hash in each of the partitions."""
     of_bytes = hashlib.sha256()
     for block in blocks_of(path, pulse):

@@ -7,11 +7,12 @@ import os
 import re
 import time
 from contextlib import suppress
+from pathlib import Path
 from typing import ClassVar
 
-from paceline._files.data_file import Pulse, Unusable, stamp_of
-from paceline._files.finding import Found
+from paceline._files.data_file import Pulse, Unusable, has_stamp
 from paceline._files.formats import TEXT, kind_of
+from paceline._files.found import Found
 
 REST_SECONDS = 10.0
 # A file server stamps writes by its own clock, so a time this recent does not prove a rest. A day
@@ -70,7 +71,7 @@ class Rest:
 
         The files behind it wait too, and so keep their order.
         """
-        while file.stamp not in self._rested:
+        while file.stamp not in self._rested and isinstance(file.path, Path):
             is_over = time.monotonic() >= self._looked_at + REST_SECONDS
             if not is_as_found(file):
                 self._misdated.add(file.shown)
@@ -105,10 +106,7 @@ class Rest:
 
 
 def is_as_found(file: Found) -> bool:
-    try:
-        return stamp_of(file.path, file.path.stat()) == file.stamp_on_disk
-    except OSError:
-        return False
+    return has_stamp(file.path, file.stamp_on_disk)
 
 
 def refuse_download(file: Found) -> None:

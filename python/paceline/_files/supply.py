@@ -18,6 +18,7 @@ from paceline._files.survey import Exchange, Findings, Survey
 _POLL_SECONDS = 0.5
 _PEEK_SECONDS = 0.1
 _SHARE_OF_TIME_TO_LOOK = 0.2  # While it waits. Listing a large folder takes seconds.
+_SHARE_OF_WAIT_UNSEEN = 0.1
 # A worker keeps its clock for so long, and starts with no less than all the files. So with little
 # data, lockstep's rounds and a pass's size do not depend on how fast it is hashed.
 _SECONDS_TO_HOLD_THE_CLOCK = 2.0
@@ -161,12 +162,19 @@ class Supply:
 
     def await_news(self, items: int) -> bool:
         """Waits as long as the pass's `wait` for new files, an `admit` or a rollback."""
-        give_up = time.monotonic() + self._options.wait
+        began = looked_at = time.monotonic()
+        give_up = began + self._options.wait
         if self._worker.stopped or not self._options.wait:
             return False
         with self._worker.paused(self._timeout):
-            while not self._worker.stopped and time.monotonic() < give_up:
-                self._look_again()
+            while not self._worker.stopped and looked_at < give_up:
+                self._nap()
+                unseen = (looked_at - began) * _SHARE_OF_WAIT_UNSEEN
+                due = min(looked_at + min(unseen, self._source.most_seconds_unseen), give_up)
+                if (now := time.monotonic()) >= due:
+                    self.look(only_if_changed=True)
+                    looked_at = now
+                self.peek()
                 self._await_items(beyond=-1, whole_survey=False, timeout=None)
                 if self.has_more_than(items):
                     return True
@@ -215,8 +223,11 @@ class Supply:
             self._halt()
         self._survey = self._halt = None
 
-    def _look_again(self) -> None:
+    def _nap(self) -> None:
         time.sleep(max(_POLL_SECONDS, self._look_seconds / _SHARE_OF_TIME_TO_LOOK))
+
+    def _look_again(self) -> None:
+        self._nap()
         self.look(only_if_changed=True)
         self.peek()
 

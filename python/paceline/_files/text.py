@@ -9,10 +9,10 @@ import itertools
 import shutil
 import tempfile
 from collections.abc import Iterator, Sequence
-from pathlib import Path
 from typing import IO, Any
 
 from paceline._files.data_file import HASH_BYTES, DataFile, Pulse, Summary, Unusable, number_of
+from paceline._files.paths import FilePath
 from paceline._files.unpacking import open_unpacked, unpacker_of
 
 _PIECE_BYTES = 4 << 20
@@ -26,7 +26,9 @@ class Text(DataFile):
     A file that has grown holds several parts. This one has the lines from `skip` up to `items`.
     """
 
-    def __init__(self, path: Path, items: int, header: bool, in_order: bool, skip: int = 0) -> None:
+    def __init__(
+        self, path: FilePath, items: int, header: bool, in_order: bool, skip: int = 0
+    ) -> None:
         super().__init__(path)
         self._skip, self._items = skip, items
         self.sizes, self.reads_in_any_order = cut(items, _PIECE_BYTES), not in_order
@@ -94,7 +96,7 @@ class Text(DataFile):
         return list(itertools.chain.from_iterable(slices))
 
 
-def summarize_text(path: Path, header: bool, pulse: Pulse) -> Summary:
+def summarize_text(path: FilePath, header: bool, pulse: Pulse) -> Summary:
     """Raises Unusable unless all of it can be trained."""
     digest, start, end, items, lines = hashlib.sha256(), b"", b"", 0, 0
     opening = 0
@@ -144,7 +146,7 @@ def _decode(data: bytes, starts_file: bool, header: bool) -> str:
     return text
 
 
-def _pieces_of(path: Path) -> Iterator[bytes]:
+def _pieces_of(path: FilePath) -> Iterator[bytes]:
     with open_unpacked(path) as file:
         position = 0
         for end in itertools.count(_PIECE_BYTES, _PIECE_BYTES):

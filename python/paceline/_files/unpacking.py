@@ -6,10 +6,10 @@ import lzma
 import zlib
 from collections.abc import Callable, Iterator
 from functools import partial
-from pathlib import Path
 from typing import IO, Any
 
 from paceline._files.data_file import Unusable
+from paceline._files.paths import FilePath
 
 Unpacker = Callable[[], Any]
 
@@ -22,13 +22,13 @@ _UNPACK_BYTES = 1 << 20
 _SHORTEST_STREAM = 20  # So many zeros after a stream may be another that was never written.
 
 
-def unpacker_of(path: Path) -> Unpacker | None:
-    with path.open("rb") as file:
+def unpacker_of(path: FilePath) -> Unpacker | None:
+    with path.open("rb", buffering=0) as file:
         start = file.read(8)
     return next((each for magic, each in _UNPACKERS.items() if start.startswith(magic)), None)
 
 
-def open_unpacked(path: Path) -> IO[bytes]:
+def open_unpacked(path: FilePath) -> IO[bytes]:
     """Its bytes, whether or not it is compressed. Reading raises Unusable if it is damaged."""
     unpacker = unpacker_of(path)
     return path.open("rb") if unpacker is None else io.BufferedReader(_Unpacked(path, unpacker))
@@ -68,7 +68,7 @@ class Streams:
 
 
 class _Unpacked(io.RawIOBase):
-    def __init__(self, path: Path, unpacker: Unpacker) -> None:
+    def __init__(self, path: FilePath, unpacker: Unpacker) -> None:
         self._blocks, self._left = _unpack(path, Streams(unpacker)), memoryview(b"")
 
     def readable(self) -> bool:
@@ -86,7 +86,7 @@ class _Unpacked(io.RawIOBase):
         super().close()
 
 
-def _unpack(path: Path, streams: Streams) -> Iterator[bytes]:
+def _unpack(path: FilePath, streams: Streams) -> Iterator[bytes]:
     """No block is empty."""
     with path.open("rb") as file:
         while packed := file.read(_UNPACK_BYTES):
