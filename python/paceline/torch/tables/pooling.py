@@ -8,6 +8,8 @@ from torch.nn import functional
 from paceline._packed import Keys
 from paceline.torch.tables.devices import moved_like
 
+is_for_onnx = False  # Its exporter makes a loop of embedding_bag, which is a hundred times as slow.
+
 
 def shaped(rows: Tensor, ids: Tensor) -> Tensor:
     return rows if ids.dim() == 1 else rows.view(*ids.shape, rows.shape[1])
@@ -30,6 +32,11 @@ def pooled(
             if ids.shape[1] == 1:
                 return rows
             return shaped(rows, ids).sum(1) if mode == "sum" else shaped(rows, ids).mean(1)
+        if is_for_onnx:
+            rows = rows if weights is None else rows * weights.reshape(-1, 1)
+            if offsets is None:
+                return _scattered(rows, torch.arange(ids.shape[0]) * ids.shape[1], mode)
+            return _scattered(rows, offsets.long(), mode)[: -1 if include_last_offset else None]
         return functional.embedding_bag(
             torch.arange(rows.shape[0], device=rows.device).view(ids.shape),
             rows,
@@ -48,6 +55,19 @@ def pooled(
     if mode == "mean" and weights is None:
         return pool(rows * kept, "sum") / pool(kept.to(rows.dtype), "sum").clamp(min=1)
     return pool(rows * kept, mode)
+
+
+def _scattered(rows: Tensor, offsets: Tensor, mode: str) -> Tensor:
+    """Bags count from 1 here, so that rows before the first one go nowhere."""
+    count = rows.shape[0]
+    starts = offsets.new_zeros(count + 1).scatter_add(0, offsets, torch.ones_like(offsets))
+    bags = starts.cumsum(0)[:count, None].expand_as(rows)
+    sizes = (torch.cat([offsets, offsets.new_full([1], count)])[1:] - offsets)[:, None]
+    zeros = rows.new_zeros(offsets.shape[0] + 1, rows.shape[1])
+    if mode == "max":
+        return (zeros - torch.inf).scatter_reduce(0, bags, rows, "amax")[1:].where(sizes > 0, 0)
+    sums = zeros.scatter_add(0, bags, rows)[1:]
+    return sums if mode == "sum" else sums / sizes.clamp(min=1).to(rows.dtype)
 
 
 def with_gradient_by_frequency(rows: Tensor, keys: Keys) -> Tensor:

@@ -33,6 +33,7 @@ from paceline.torch.tables.old_copies import Copy, OldCopies
 if TYPE_CHECKING:
     from paceline.torch.tables.gradient import Part
     from paceline.torch.tables.lookups import Lookup
+    from paceline.torch.tables.portable import Index
 
 MAX_WHOLE = 2**28  # The most weights of a table that is read whole, if no worker ever held it.
 
@@ -116,6 +117,7 @@ class Rows:
     held_as_read: dict[str, Listed] = field(default_factory=dict)  # What the job has of `held`.
     gradient: list["Part"] = field(default_factory=list)
     old_copies: OldCopies = field(default_factory=OldCopies)
+    index: "Index | None" = None  # While it is exported to ONNX.
 
     def __str__(self) -> str:
         return ", ".join(self.dims)
