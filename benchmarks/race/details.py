@@ -2,6 +2,7 @@
 
 from statistics import fmean
 
+from anatomy import anatomy
 from hosts import Result
 from report import print_table, remarks
 
@@ -22,7 +23,7 @@ _HEADS = [
 ]
 
 
-def details(result: Result) -> None:
+def details(result: Result, link: float | None = None) -> None:
     print("\n{entry}: {model}, {workers} workers, batch {batch}, seed {seed}".format(**result))
     print(*remarks(result), sep="\n", end="\n" * bool(remarks(result)))
     if "spans" in result:
@@ -36,6 +37,7 @@ def details(result: Result) -> None:
         means = (fmean(pace[at : at + every]) / 1000 for at in range(0, len(pace), every))
         print(f"Thousand examples/s, every {every} s:", *(f"{it:.0f}" for it in means))
         print_table(_HEADS, map(row, result["spans"] + result["faults"]))
+        anatomy(result, link)
     curve = result["curve"][:: -(len(result["curve"]) // _POINTS + 1)][::-1]
     print("Loss:", ", ".join(f"{loss:.4f} at {at:.0f} s" for at, loss in curve), flush=True)
 
@@ -59,5 +61,7 @@ def row(span: Result) -> list[str]:
 
 
 def load(figures: Result | None) -> str:
-    form = "{:.0%}, {:.0f}, {:.0f}".format
-    return f"{form(*figures['mean'])} ({form(*figures['most'])})" if figures else ""
+    def form(it: Result) -> str:
+        return f"{it['user'] + it['kernel']:.0%}, {it['in']:.0f}, {it['out']:.0f}"
+
+    return f"{form(figures['mean'])} ({form(figures['most'])})" if figures else ""

@@ -11,7 +11,7 @@ from monitor import Monitor
 from race import Race
 from steps import Step
 
-Load = tuple[str, float, float, float, float]  # A host, a time, its busy share, MB/s in and out.
+Load = tuple[str, float, dict[str, float]]  # A host, a time, and how busy its parts were.
 
 _AROUND_SECONDS = 10  # A fault's cost is taken over so long, against the pace of as long before.
 _SAME_FAULT_SECONDS = 4
@@ -100,14 +100,15 @@ def _faults(events: list[tuple[float, str]], seconds: float) -> Iterator[tuple[s
 
 
 def _load(site: Site, loads: list[Load]) -> Result:
-    """For each kind of host, the mean and the busiest host's share of cores, MB/s in and out."""
+    """For each kind of host, the mean of each figure, and the most that any host had."""
     by_host: dict[str, list[list[float]]] = {}
-    for host, _, *load in loads:
-        by_host.setdefault(host, []).append(load)
+    for host, _, load in loads:
+        by_host.setdefault(host, []).append([*load.values()])
     figures = {}
     for kind, hosts in ("servers", site.servers), ("trainers", site.trainers):
         if means := [np.mean(by_host[host], 0) for host in hosts if host in by_host]:
-            figures[kind] = {"mean": np.mean(means, 0).tolist(), "most": np.max(means, 0).tolist()}
+            both = {"mean": np.mean(means, 0), "most": np.max(means, 0)}
+            figures[kind] = {it: dict(zip(loads[0][2], both[it], strict=True)) for it in both}
     return figures
 
 

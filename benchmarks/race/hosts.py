@@ -22,7 +22,9 @@ from torch.distributed import PrefixStore, Store, TCPStore
 Result = dict[str, Any]
 
 _POLL_SECONDS = 0.25  # A hundred hosts share one store.
-_LOAD_SECONDS = 2
+_LOAD_SECONDS = 1
+_TICK_SECONDS, _TIME_QUESTIONS = 0.002, 20
+_CORE_STATES = {"user": [0, 1], "kernel": [2, 5, 6], "stolen": [7], "idle": [3, 4]}  # /proc/stat's.
 _SCORING_SECONDS = 40  # For a referee to take its last copy of the model, and to score them.
 
 processes = torch.multiprocessing.get_context("forkserver")
@@ -37,6 +39,7 @@ class Site:
     port: int  # The store's. Each race has a later one of its own.
     patience: float  # The seconds that a race may take to start.
     log: Path  # Of Paceline's nodes on this host.
+    notes: Path | None  # The referee's folder for what the workers noted.
     scratch: Path = Path()
     number: int = 0  # Of the race.
 
@@ -58,8 +61,12 @@ class Site:
         store = TCPStore(self.referee, self.port, None, serve, timeout, wait_for_workers=False)
         return PrefixStore(str(self.number), store)
 
+    @staticmethod
+    def host_of(hosts: list[str], rank: int, count: int) -> str:
+        return hosts[rank * len(hosts) // count]
+
     def mine(self, hosts: list[str], count: int) -> list[int]:
-        return [rank for rank in range(count) if hosts[rank * len(hosts) // count] == self.me]
+        return [rank for rank in range(count) if self.host_of(hosts, rank, count) == self.me]
 
     @contextmanager
     def running(self, target: Callable[..., None], ranks: list[int], *args: Any) -> Iterator[None]:
@@ -114,19 +121,40 @@ def _look_after(site: Site, started: list[BaseProcess], over: threading.Event) -
             record(store, "failures", f"{site.me}: a process got signal {-process.exitcode}")
             alive.remove(process)
         now = _usage()
-        seconds, idle, ticks, received, sent = (a - b for a, b in zip(now, before, strict=True))
-        load = 1 - idle / ticks, received / seconds, sent / seconds
-        record(store, "loads", [site.me, now[0], *(round(it, 3) for it in load)])
+        grown = {name: now[name] - before[name] for name in now}
+        seconds, ticks = grown.pop("at"), sum(grown[it] for it in _CORE_STATES)
+        load = {
+            name: round(it / (ticks if name in _CORE_STATES else seconds), 3)
+            for name, it in grown.items()
+        }
+        record(store, "loads", [site.me, now["at"], load])
         before = now
 
 
-def _usage() -> tuple[float, ...]:
-    """The time, the cores' idle ticks and all of them, and the busiest link's MB in and out."""
+def _usage() -> dict[str, float]:
+    """The time, the cores' ticks, the busiest link's MB in and out, the busiest disk's seconds."""
     ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
     lines = (line.split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:])
     links = [counts.split() for name, counts in lines if name.strip() != "lo"]
-    moved = (max((int(link[column]) for link in links), default=0) / 1e6 for column in (0, 8))
-    return time.time(), ticks[3] + ticks[4], sum(ticks), *moved
+    disks = [line.split() for line in Path("/proc/diskstats").read_text().splitlines()]
+    return {
+        "at": time.time(),
+        **{state: sum(ticks[it] for it in columns) for state, columns in _CORE_STATES.items()},
+        "in": max((int(link[0]) for link in links), default=0) / 1e6,
+        "out": max((int(link[8]) for link in links), default=0) / 1e6,
+        "disk": max((int(disk[12]) for disk in disks), default=0) / 1e3,
+    }
+
+
+def tell_time(site: Site, over: threading.Event) -> None:
+    store = site.store()
+    while not over.wait(_TICK_SECONDS):
+        store.set("now", repr(time.time()))
+
+
+def lead_of_referee(store: Store) -> float:
+    """Of its clock over this host's, while it tells the time. The freshest answer counts."""
+    return max(float(store.get("now")) - time.time() for _ in range(_TIME_QUESTIONS))
 
 
 def on_the_mark(store: Store) -> float:

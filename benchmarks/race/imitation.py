@@ -79,7 +79,7 @@ class Fleet:
     def __init__(self, race: Race, conditions: Conditions, device: str) -> None:
         layout = Layout(race.model)
         self._precision = torch.autocast(device, torch.bfloat16, bool(conditions.autocast))
-        self._tower, self._rounding = make_tower(race).to(device), _ROUNDINGS[race.bits]
+        self._tower, self._rounding = make_tower(race).to(device), _ROUNDINGS[race.bits or "auto"]
         self._rows, self._offsets = layout.rows, layout.offsets.to(device)
 
     def _loss(self, weights: Tensor, rows: Tensor, batch: Batch) -> Tensor:
@@ -129,7 +129,7 @@ def parts_of(batch: Batch, sizes: int | list[int]) -> Iterator[Batch]:
 
 def delta_of(race: Race, pushes: list[Push]) -> Push:
     """Each host's sum is rounded, and then the sum of those."""
-    rounding = _ROUNDINGS[race.bits]
+    rounding = _ROUNDINGS[race.bits or "auto"]
     of_towers, all_ids, all_rows = zip(*pushes, strict=True)
     ids, places = torch.cat(all_ids).unique(return_inverse=True)
     of_rows = all_rows[0].new_zeros(len(ids), race.width)

@@ -2,6 +2,7 @@
 
 import random
 import time
+from collections.abc import Callable
 
 from race import Race
 from torch import Tensor, nn
@@ -16,15 +17,20 @@ def is_slow(race: Race, rank: int, seconds: float) -> bool:
     return rank in random.Random(race.seed * 1000 + spell).sample(range(race.workers), count)
 
 
-def slow_down(tower: nn.Module, race: Race, rank: int) -> None:
-    """From now on. The sleep ends the tower's backward pass, before any system exchanges rows."""
-    start = time.monotonic()
+def slow_down(tower: nn.Module, race: Race, rank: int) -> Callable[[], bool]:
+    """From now on. The sleep ends the tower's backward pass, before any system exchanges rows.
+
+    What it returns says whether the last batch was slow.
+    """
+    start, slow = time.monotonic(), False
 
     def before_forward(_: nn.Module, inputs: tuple[Tensor, Tensor]) -> None:
-        if inputs[1].requires_grad and is_slow(race, rank, time.monotonic() - start):
+        nonlocal slow
+        if slow := inputs[1].requires_grad and is_slow(race, rank, time.monotonic() - start):
             began = time.thread_time()
             inputs[1].register_hook(
                 lambda _: time.sleep((_SLOWDOWN - 1) * (time.thread_time() - began))
             )
 
     tower.register_forward_pre_hook(before_forward)
+    return lambda: slow

@@ -6,11 +6,13 @@ import ssl
 import subprocess
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
+from statistics import fmean
 from typing import Any
 
 from hosts import Site, in_background, record
@@ -22,7 +24,7 @@ import paceline
 Status = dict[str, Any]
 
 _SCRAPE_SECONDS = 0.1
-_EXAMPLES = re.compile(rb"^paceline_examples_total\S* (\S+)", re.MULTILINE)
+_METRIC = re.compile(r"^paceline_(\w+) (\S+)", re.MULTILINE)
 _KEPT = "examples_per_second", "fresh_share", "step_seconds", "bottleneck", "bound_by", "mode"
 
 
@@ -36,6 +38,10 @@ class Monitor:
         self.events: list[tuple[float, str]] = []
         self._site, self._race, self._job = site, race, job
         self._began, self._stack = 0.0, ExitStack()
+        self._connect: Callable[..., HTTPConnection] = HTTPConnection
+        if race.tls and len(site.hosts) > 1:
+            trust = ssl.create_default_context(cafile=job / "tls" / "ca.pem")
+            self._connect = partial(HTTPSConnection, context=trust)
 
     def start(self, began: float) -> None:
         words = ["paceline", "status", "--json", "--watch", "--job", self._job]
@@ -55,6 +61,19 @@ class Monitor:
     def examples(self) -> int:
         return paceline.status(self._job)["examples"] or 0
 
+    def replicas_waits(self, seconds: float) -> dict[str, tuple[float, float]]:
+        """The mean and the largest share of `seconds` that a replica waited for link or disk."""
+        nodes = [
+            it["http"] for it in paceline.status(self._job)["nodes"] if it["role"] == "replica"
+        ]
+        with ThreadPoolExecutor() as pool:
+            answers = [it for it in pool.map(self._metrics, nodes) if it]
+        return {
+            what: (fmean(shares), max(shares))
+            for what in ("link", "disk")
+            if (shares := [it[f"{what}_busy_seconds_total"] / seconds for it in answers])
+        }
+
     def _now(self) -> float:
         return time.time() - self._began
 
@@ -72,18 +91,21 @@ class Monitor:
 
     def _scrape(self, coordinator: str, over: threading.Event) -> None:
         """An observer's reads would time commits more finely, but each calls on every replica."""
-        examples, connect = 0.0, HTTPConnection
-        if self._race.tls and len(self._site.hosts) > 1:
-            trust = ssl.create_default_context(cafile=self._job / "tls" / "ca.pem")
-            connect = partial(HTTPSConnection, context=trust)
+        examples = 0.0
         while not over.wait(_SCRAPE_SECONDS):
-            link = connect(coordinator, timeout=1)
-            with suppress(OSError, HTTPException), closing(link):
-                link.request("GET", "/metrics")
-                found = _EXAMPLES.search(link.getresponse().read())
-                if found and float(found[1]) > examples:
-                    self.commits.append(self._now())
-                    examples = float(found[1])
+            if (found := self._metrics(coordinator).get("examples_total", 0)) > examples:
+                self.commits.append(self._now())
+                examples = found
+
+    def _metrics(self, node: str) -> dict[str, float]:
+        """Nothing, of a node that is away."""
+        link = self._connect(node, timeout=1)
+        with suppress(OSError, HTTPException), closing(link):
+            link.request("GET", "/metrics")
+            return {
+                name: float(it) for name, it in _METRIC.findall(link.getresponse().read().decode())
+            }
+        return {}
 
     def _tour(self, over: threading.Event) -> None:
         store, bound = self._site.store(), self._race.bound or "3"

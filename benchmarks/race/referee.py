@@ -1,5 +1,6 @@
 """Times a system that never stops, and scores copies of its model that it takes now and then."""
 
+import json
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -7,10 +8,11 @@ from itertools import repeat
 
 import torch
 from figures import fleet_figures
-from hosts import Result, Site, conclude, go, publish, recorded
+from hosts import Result, Site, conclude, go, in_background, publish, recorded, tell_time
 from logs import Layout, held_out
 from models import make_tower
 from monitor import Monitor
+from phases import phase_figures
 from race import Race
 from steps import noted_steps, trained_twice
 from torch import Tensor
@@ -77,7 +79,9 @@ def reaches(store: Store, counter: str, count: int, until: float, tolerated: int
 def referee(site: Site, race: Race, probe: Probe, monitor: Monitor | None = None) -> None:
     """With a monitor the system is Paceline, whose pass needs no one worker."""
     store, scorer = site.store(), Scorer(site, race, probe)
-    if not reaches(store, "ready", race.workers, time.time() + site.patience):
+    with in_background(tell_time, site):
+        are_ready = reaches(store, "ready", race.workers, time.time() + site.patience)
+    if not are_ready:
         absent = sorted(site.hosts - {*recorded(store, "hosts")})
         conclude(store, f"only {store.add('ready', 0)} workers were ready. Absent hosts: {absent}")
         return
@@ -113,7 +117,11 @@ def tally(
 ) -> Result:
     steps, finished = noted_steps(store), store.add("finished", 0)
     noted = sum(step.examples for step in steps)
-    loads = [(host, at - began, *load) for host, at, *load in recorded(store, "loads")]
+    loads = [(host, at - began, load) for host, at, load in recorded(store, "loads")]
+    saves = [save for some in recorded(store, "saves") for save in some]
+    if site.notes:
+        notes = {"steps": steps, "saves": saves, "loads": loads}
+        (site.notes / f"race{site.number}.json").write_text(json.dumps(notes))
     return {
         "seconds": seconds,
         # A worker that is lost takes its last notes with it, and only the job knows of those steps.
@@ -122,4 +130,6 @@ def tally(
         "noted": noted,
         "finished": finished,
         **fleet_figures(site, race, steps, loads, seconds, monitor),
+        "phases": phase_figures(site, race, steps, saves, recorded(store, "finishes")),
+        "replicas": monitor.replicas_waits(seconds) if monitor else {},
     }

@@ -61,8 +61,10 @@ def with_range(values: list[float], digits: int) -> str:
 
 
 def print_table(heads: list[str], rows: Iterable[list[str]]) -> None:
+    print()
     for cells in heads, ["---"] * len(heads), *rows:
         print("|", " | ".join(cells), "|")
+    print()
 
 
 def remarks(result: Result) -> list[str]:
@@ -113,5 +115,5 @@ def report(results: Iterable[Result]) -> None:
     ]
     heads += [f"its time over Paceline's, at +{margin:.0%}" for margin in _MARGINS]
     for title, entries in tables.items():
-        print(f"\n{title}\n")
+        print(f"\n{title}")
         print_table(heads, (row(name, entries) for name in entries))

@@ -11,7 +11,7 @@ class RunningClip:
     """Gives the scale that keeps a gradient within twice its running norm."""
 
     def __init__(self, race: Race) -> None:
-        self.on, self.running = race.clip, torch.zeros(())
+        self.on, self.running = race.clip != "0", torch.zeros(())
 
     def scale(self, norm: Tensor) -> Tensor:
         if not self.on or self.running == 0:
