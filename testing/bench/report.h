@@ -37,7 +37,7 @@ struct Findings {
   std::vector<std::string> Failures() const;
 };
 
-// docs/bench.md describes every field.
+// `paceline bench --help` describes every field.
 nlohmann::ordered_json MakeReport(const Plan& plan, const Findings& findings);
 // A few lines for a person, from a report.
 std::string FormatReport(const nlohmann::ordered_json& report);

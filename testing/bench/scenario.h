@@ -1,4 +1,4 @@
-// What a benchmark runs. docs/bench.md describes every field.
+// What a benchmark runs. `paceline bench --help` describes every field.
 #pragma once
 
 #include <cstdint>

@@ -27,6 +27,11 @@ struct CliCommand {
       : CliCommand(command.name, command.description, std::move(define)) {}
 };
 
+// Adds text to the end of a command's --help. It begins with a line break.
+struct CliNotes {
+  CliNotes(const char* command, const char* text);
+};
+
 // Makes this the program that lists the forwarded commands, and hands them on unparsed.
 struct CliForwarding {
   using Become = void (*)(const char* program, char** argv);

@@ -1,7 +1,10 @@
+#include <map>
+
 #include "admin/cli/action.h"
 #include "admin/cli/output.h"
 #include "admin/status/status_json.h"
 #include "admin/status/status_wait.h"
+#include "core/protocol/ledger/settings.h"
 #include "runtime/config/settings.h"
 
 namespace paceline {
@@ -10,6 +13,36 @@ namespace {
 struct SetOptions : ActionOptions {
   std::vector<std::string> assignments;
 };
+
+std::string DescribeSettings() {
+  const std::map<std::string, std::string> meanings = {
+      {"min_workers", "Workers that must join before a new or restored job's first step."},
+      {"window", "Steps that a worker may have pushed and not yet saved."},
+      {"silent_timeout", "A silent worker is declared dead after this, if others wait for it."},
+      {"idle_timeout", "The same, if nobody waits."},
+      {"stuck_timeout",
+       "How long others wait for one step of a worker that still sends heartbeats,\n    "
+       "or 20 usual steps if that is longer. Outside lockstep they often go on\n    "
+       "sooner."},
+      {"start_timeout", "The same, before the worker's first push."},
+      {"max_round_delay",
+       "The longest that a pushed step waits to share a round. 0 runs rounds back to\n    "
+       "back."},
+      {"replace_timeout", "How long a replica may be away before a spare takes its place."},
+      {"rounds_per_clock",
+       "Without a quorum, a pushed step waits to share a round for the fleet's usual\n    "
+       "step divided by this. Longer rounds spare links and disks, and make reads\n    "
+       "older."},
+      {"departed_kept", "Workers that have gone, and finished passes, that `status` lists."},
+      {"quorum",
+       "Under a bound, the least share of the fleet that must push before a worker\n    "
+       "reads a dense table again. 0 waits for nobody."},
+  };
+  std::string text = "The settings, with their defaults. Times are in seconds.";
+  for (const auto& [name, value] : ListSettings(DefaultSettings()))
+    text += fmt::format("\n  {}={}\n    {}", name, value, meanings.at(name));
+  return text;
+}
 
 int Set(const SetOptions& options) {
   pb::Command command;
@@ -29,11 +62,12 @@ int Set(const SetOptions& options) {
   return 0;
 }
 
-const CliCommand kSet("set", "Change the running job's timeouts, and list them", [](CLI::App& app) {
+const CliCommand kSet("set", "Change the running job's settings, and list them", [](CLI::App& app) {
   auto options = std::make_shared<SetOptions>();
   app.add_option("settings", options->assignments, "Such as stuck_timeout=30")
       ->type_name("NAME=VALUE");
   options->AddTo(app);
+  app.footer(DescribeSettings);
   return [options] { return Set(*options); };
 });
 
