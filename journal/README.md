@@ -1,6 +1,6 @@
 # The journal
 
-One file for each design decision: the problem, the options with their numbers, and what failed. An entry tells what was known at its time. [The manual](../README.md#documentation) describes today.
+One file for each design decision: the problem, the options with their numbers, and what failed. An entry tells what was known at its time. [The manual](../README.md#the-manual) describes today.
 
 [bugs/](bugs) has one file for each bug of 0.3.0 and since, under the name of its test.
 
@@ -165,6 +165,7 @@ The first three tell of the adapter up to 0.7.0, which guessed.
 - [The baseline](baseline.md)
 - [The figures of 0.1.0 on one machine, and what became of them](figures-0.1.0.md)
 - [Figures of releases 0.2.0 to 0.9.0](figures-up-to-0.9.0.md)
+- [A manual that a newcomer can read](the-manual.md), and [the details that left it](details-cut-from-the-manual.md)
 
 ## Work that was not released
 

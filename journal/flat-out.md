@@ -17,7 +17,7 @@ The workers' links are about a quarter full. Summing across hosts on those would
 
 We ran both in network namespaces, with 64 workers on 8 hosts, links of 250 Mbit/s, BBR and no disk, and `sparse` at a sixteenth of its size. Scaled to 1 Gbit/s, `small` has 0.56 of
 ps-lite's rate and `sparse` 0.74. With `bits=8`, `sparse` does 175 steps a second against 52, in each of three runs, which scales to 2.5. None of this was run on separate machines.
-At their full sizes on 1 Gbit/s, still in namespaces, [three runs each](../docs/performance.md#over-limited-links) gave 0.55, 0.60 to 0.75, and 2.7 to 2.8. The busiest link was 73 to 84% full.
+At their full sizes on 1 Gbit/s, still in namespaces, [three runs each](figures-up-to-0.9.0.md#over-limited-links) gave 0.55, 0.60 to 0.75, and 2.7 to 2.8. The busiest link was 73 to 84% full.
 
 Sending keys only once was not built. Replies have none, and a packed key is 3 of a pushed row's 67 bytes in `small`, and of 259 in `sparse`. That is under 2% of what a server takes in.
 

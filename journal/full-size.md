@@ -11,7 +11,7 @@ The smallest cluster that answers it, and compares with the earlier run, has 50 
 ## Method
 
 We had such a cluster twice, each time with six spare machines, and left out those with the most time stolen in 3 s of spinning. Both builds had trace points, and neither had the previews from a sample of
-[the short exchange](short-exchange.md). The first cluster ran every load briefly under a bound of 8, and the second under `auto`, with the five-minute run. [Scale](../docs/scale.md) has that run.
+[the short exchange](short-exchange.md). The first cluster ran every load briefly under a bound of 8, and the second under `auto`, with the five-minute run. [Scale](figures-up-to-0.9.0.md) has that run.
 
 One thing changed in the load since 0.7.0's figure. It used to make its next keys and gradients after its push, on top of its compute time. It now makes them within that time, as training does.
 That is about 50 ms of a core for each step, so it would have changed little in 0.7.0's clock of 3.9 s.

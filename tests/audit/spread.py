@@ -1,4 +1,35 @@
-"""One machine's part in a run against a job on several machines. See docs/testing.md."""
+"""One machine's part in a run against a job on several machines.
+
+Deploy a new job of three shards of three replicas, with `--mode 3`, and inject faults by any means.
+Each machine needs `paceline`, this folder, and Python with the package and safetensors. Workers'
+machines also need client.cc, built as `audit-client` on the PATH. Keep --out on storage that your
+power cuts spare.
+
+    # On every machine, and again after each fault. Start nodes once it has written a line:
+    python witness.py --out ~/audit --name THIS_HOST ALL_HOSTS... &
+    # Workers 0 to 7 and readers 8 to 11, each always on the same machine. Restart these likewise:
+    python spread.py clients --job workers --out ~/audit/run1 --lanes 0 1 4 5 8 10 &
+    python spread.py clients --job workers --out ~/audit/run1 --lanes 2 3 6 7 9 11 &
+    # On the operator's machine: switches, evictions and checkpoints.
+    python spread.py steer --job ads --out ~/audit/run1 &
+    # After the faults, end steer and then the clients with SIGTERM. On the operator's machine:
+    python spread.py finish --job ads --out ~/audit/run1
+    # Copy each machine's ~/audit to one place, and judge them:
+    python gather.py run1 operator host1 host2 ...
+
+The witnesses ask each other the time on UDP port 7000. From that the judge aligns the clocks and
+learns when a majority was away, so it needs no list of faults. `--config hosts+bf16+large+previews`
+turns those on in the clients, and `observe` checks that a job in memory gives no old answer after a
+power cut.
+
+rollbacks.py runs under the same faults on a new job of its own, and trusts the clocks to 0.1 s. Its
+parts end in the same order, and only workers may be restarted.
+
+    python rollbacks.py work --job workers --out ~/audit/run2 --lane 1 &    # and so on, up to 9
+    python rollbacks.py operate --job ads --out ~/audit/run2 &
+    python rollbacks.py finish --job ads --out ~/audit/run2
+    python rollbacks.py judge --out operator/run2 host1/run2 ...
+"""
 
 import argparse
 import random

@@ -1,13 +1,20 @@
 import difflib
+import os
 import re
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
+
+
+def listings_of(page, language):
+    return re.findall(rf"^```{language}\n(.*?)^```$", page.read_text(), re.MULTILINE | re.DOTALL)
 
 
 @pytest.mark.parametrize(
     "page",
     [
-        "README.md",
         "docs/python.md",
         "docs/data.md",
         "docs/data-sources.md",
@@ -18,16 +25,39 @@ import pytest
     ],
 )
 def test_a_guides_listings_run_in_order(up, repository, tmp_path, page):
-    text = (repository / page).read_text()
-    listings = re.findall(r"^```python\n(.*?)^```$", text, re.MULTILINE | re.DOTALL)
+    listings = listings_of(repository / page, "python")
     assert listings
     (tmp_path / "guide.py").write_text("\n".join(listings))
     cluster = up()
-    (tmp_path / "run").mkdir()
-    (tmp_path / "run" / "job1").symlink_to(cluster.job)
     with cluster.python("guide.py", cwd=tmp_path) as process:
         process.communicate()
     assert process.returncode == 0
+
+
+def test_the_tutorial_prints_what_it_says(up, repository, tmp_path):
+    page = repository / "docs" / "tutorial.md"
+    for listing in listings_of(page, "python"):
+        (tmp_path / listing.split()[1]).write_text(listing)
+    torchrun = 'torchrun() { python -m torch.distributed.run "$@"; }\n'
+    # Its job is in the folder of `up`, which stops it after a failure.
+    output = subprocess.check_output(
+        ["bash", "-ec", torchrun + "".join(listings_of(page, "sh"))],
+        cwd=tmp_path,
+        env={**os.environ, "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"},
+        text=True,
+    )
+    found = re.findall(r"(\d+) batches here, held-out loss (\d\.\d\d)", output)
+    batches, losses = [int(count) for count, _ in found], [float(loss) for _, loss in found]
+    assert [sum(batches[:2]), batches[2], sum(batches[3:])] == [196, 0, 196]
+    assert losses == pytest.approx([0.33] * 5, abs=0.03)
+    assert "90% of day 3 predicted" in output
+
+
+def test_the_manuals_scenario_runs(up, repository, tmp_path):
+    (scenario,) = listings_of(repository / "docs" / "bench.md", "toml")
+    (tmp_path / "load.toml").write_text(scenario)
+    shorter = ["--seconds=2", "--set=warmup=1", "--set=fault.at=1", "--set=fault.seconds=1"]
+    up().run("bench", tmp_path / "load.toml", *shorter)
 
 
 def test_porting_the_dlrm_example_changes_under_8_lines(repository):
