@@ -4,14 +4,14 @@ import os
 
 import torch
 
-from paceline import _convert
+from paceline import _convert, _native
 from paceline._errors import InvalidArgument
 from paceline.torch.state.records import Claim, Records
 
 
 def rank_of(given: int | None) -> int | None:
     if given is not None:
-        return _convert.count("rank", given)
+        return _convert.count("rank", given, bits=32)
     if torch.distributed.is_available() and torch.distributed.is_initialized():
         return torch.distributed.get_rank()
     return int(rank) if (rank := os.environ.get("RANK", "")).isdecimal() else None
@@ -29,6 +29,8 @@ class Seat:
 
     def __init__(self, records: Records, rank: int | None) -> None:
         self._records, self._rank, self._claim = records, rank, Claim(records, f"rank {rank}")
+        if rank is not None:  # For `status`.
+            _native.call("worker_set_rank", records.worker._handle.pointer, rank)
 
     def is_taken(self) -> bool:
         holder = self._records.get(self._claim.record)
