@@ -81,6 +81,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Checkpoints, restores and running without a log](checkpoints.md)
 - [Rolling back, and dropping tables](rollback.md)
 - [Increments, and checkpoints that share rows](increments.md)
+- [Buckets](object-storage.md)
 - [Snapshots and followers](followers.md)
 - [Starting rows that do not fit one step](loading-large-tables.md)
 
@@ -94,6 +95,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Random programs against plain PyTorch](adapter-programs.md)
 - [Why the random programs failed by chance](programs-by-chance.md)
 - [Programs drawn from the contract's grammar](programs-from-the-grammar.md)
+- [Coming from TorchRec](torchrec.md)
+- [ONNX, and a follower's time for a request](onnx-and-requests.md)
+- [Saying why a job is slow](why-a-job-is-slow.md)
 - [The contract, tried from outside](adapter-from-outside.md)
 - Where the old scripts went: [loops and schedules](adapter-bugs-loop.md), [tables](adapter-bugs-tables.md), [starts, edits and epochs](adapter-bugs-state.md)
 
