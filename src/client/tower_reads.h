@@ -20,8 +20,7 @@ class TowerReads {
                     const ReadOptions& options, Deadline deadline);
 
   // Moves the towers and hot rows out of a step's slices, unless its wave has no use for them.
-  std::vector<Payload> TakeUrgent(std::span<const TableRows> rows, std::span<Payload> slices,
-                                  uint64_t examples);
+  void TakeUrgent(std::span<const TableRows> rows, StepContents& step);
 
  private:
   void AwaitQuorum(Deadline deadline);

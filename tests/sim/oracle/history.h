@@ -27,6 +27,7 @@ struct PushedStep {
   Version seen_version = 0;
   double clip_norm = 0;
   bool rounded = false;  // It allows that, for kWeights.
+  bool is_hot = false;   // Its hint has kWeights.
 
   Version saved_at = 0;
   double fleet = 0;        // It was weighed as one of so many steps like it.

@@ -26,7 +26,7 @@ class QuorumWait {
   void AskForPreview() { asked_for_preview_ = true; }
   // A loop that waits for its tickets gains nothing by previews.
   void OnTicketWait() { waited_for_ticket_ = true; }
-  bool WantsPreviews() const { return asked_for_preview_ && !waited_for_ticket_ && !clips_; }
+  bool WantsPreviews() const { return asked_for_preview_ && !waited_for_ticket_; }
 
   // Whether no wave has been released since the step read its tower.
   bool IsInWave() const { return read_tower_ && read_in_ == fleet_wave_; }
@@ -57,9 +57,7 @@ class QuorumWait {
   }
 
   // `steps` counts the worker's pushes. `bounded` is whether this step and the next have a bound.
-  // A loop that `clips` by the fleet's norm gets no previews, since only the commit knows that.
-  void OnPush(uint64_t steps, bool bounded, bool clips = false) {
-    clips_ = clips;
+  void OnPush(uint64_t steps, bool bounded) {
     follows_ = read_tower_ && bounded;
     awaited_ = follows_ ? steps : 0;
     previews_ = follows_ && WantsPreviews();
@@ -112,7 +110,6 @@ class QuorumWait {
   Stamp pushed_in_ = 0;
   Clock fleet_clock_ = -1;
   bool waited_for_ticket_ = false;  // Since the last push.
-  bool clips_ = false;
   bool previews_ = false;
   bool follows_ = false;
   uint64_t awaited_ = 0;

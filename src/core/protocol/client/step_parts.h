@@ -1,13 +1,16 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
+#include "core/model/slice_format.h"
 #include "core/protocol/wire/message.h"
 
 namespace paceline {
 
 // The towers and hot rows of a step, or of a host's sum. They go ahead of the rest, and previews
-// show them before they commit.
+// show them before they commit. Every shard gets one, even if it is of nothing: each primary waits
+// for its wave's hints, and needs them all to weigh and clip it.
 struct UrgentPart {
   std::vector<Payload> slices;  // One a shard, or none if the step is in one part.
   pb::Preview::Hint hint;
@@ -18,13 +21,13 @@ struct StepParts {
   UrgentPart urgent;
   std::vector<Payload> rest;  // One slice a shard, or none.
 
-  // For each shard, a slice that is empty only if both parts' are.
+  bool IsEmpty() const {
+    return std::ranges::all_of(urgent.slices, &Payload::empty) &&
+           std::ranges::all_of(rest, &Payload::empty);
+  }
+  // For each shard, a slice that is empty only if nothing is sent to it.
   std::vector<Payload> EitherPart() const {
-    std::vector<Payload> slices = rest;
-    for (size_t shard = 0; shard < urgent.slices.size(); ++shard) {
-      if (slices.at(shard).empty()) slices[shard] = urgent.slices[shard];
-    }
-    return slices;
+    return urgent.slices.empty() ? rest : std::vector(urgent.slices.size(), SliceWithoutSections());
   }
 };
 
