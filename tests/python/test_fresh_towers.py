@@ -91,6 +91,30 @@ def test_only_previews_run_ahead_of_the_committed_tower(up, mode, preview):
     assert (cluster.observe("tower") == -steps * WORKERS).all()
 
 
+def test_a_preview_is_clipped_for_outliers_in_cold_rows(up):
+    cluster, steps, cold = up(min_workers=WORKERS, patient=True), 40, 500
+    gradient = np.zeros((cold, 64), np.float32)
+    gradient[0, 0] = 1e4
+
+    def work(rank):
+        seen = []
+        with cluster.connect(f"w{rank}") as worker:
+            tower = worker.dense("tower", size=100, **COUNTING)
+            rows = worker.sparse("rows", dim=64, **COUNTING)
+            for index in range(steps):
+                step = worker.begin(timeout=60)
+                read = step.read({tower: None}, preview=True)
+                if read.previewed:
+                    seen.append(-read[tower].min())
+                keys = (index * WORKERS + rank) * cold + np.arange(cold)
+                step.push({tower: np.ones(100), rows: (keys, gradient)}, clip_norm=1)
+        return seen
+
+    seen = np.concatenate(run_all(work))
+    # A clock moves the tower by 2e-4. Clipped by the tower's own norm, it would move by 0.1.
+    assert seen.size > steps and 0.004 < seen.max() < 0.02
+
+
 def test_the_pytorch_adapter_asks_for_previews_only_if_told(up, monkeypatch):
     asked, read = [], paceline.Step.read
 
@@ -99,7 +123,7 @@ def test_the_pytorch_adapter_asks_for_previews_only_if_told(up, monkeypatch):
         return read(step, queries, **options)
 
     monkeypatch.setattr(paceline.Step, "read", spy)
-    for options in {}, {"preview": False}, {"preview": True}:
+    for options in {}, {"preview": True}, {"exact": True}:
         asked.clear()
         model = torch.nn.Linear(1, 1)
         with up().connect("w") as worker:
@@ -110,7 +134,14 @@ def test_the_pytorch_adapter_asks_for_previews_only_if_told(up, monkeypatch):
                 model(batch).backward()
                 optimizer.step()
                 optimizer.zero_grad()
-        assert any(asked) == options.get("preview", False)
+        assert any(asked) == ("preview" in options)
+
+
+@pytest.mark.parametrize("option", [{"preview": True}, {"bits": 16}, {"bf16": True}])
+def test_an_exact_optimizer_refuses_shortcuts(up, option):
+    model = torch.nn.Linear(1, 1)
+    with up().connect("w") as worker, pytest.raises(paceline.InvalidArgument, match="exact=True"):
+        pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker, exact=True, **option)
 
 
 def test_the_pytorch_adapter_asks_for_rounding_only_if_told(up, monkeypatch):

@@ -163,6 +163,33 @@ def test_clipping_is_of_the_mean_with_its_rows(job, option, clip):
     assert_job_has(job, model)
 
 
+@pytest.mark.parametrize(
+    ("kind", "examples", "option", "clips"),
+    [
+        (pt.KLShampoo, 32_768, {}, True),
+        (pt.Shampoo, 32_767, {}, False),
+        (pt.Shampoo, 32_768, {"clip_norm": None}, False),
+        (optim.Adam, 32_768, {}, False),
+    ],
+)
+def test_only_shampoo_in_large_clocks_is_clipped_by_default(job, kind, examples, option, clips):
+    def make(model):
+        return kind(model.top.parameters(), 0.01, eps=1e-3)
+
+    def script(model, optimizer, batches, clip=None):
+        for index, ids in enumerate(loop(optimizer, batches[:2])):  # Before any roots apply.
+            optimizer.zero_grad()
+            backward(optimizer, loss_of(model, ids) * (30 if index == 1 else 1), examples)
+            if clip:
+                clip(list(model.top.parameters()))
+            optimizer.step()
+
+    in_pair(job, lambda model, it, rank: script(model, it, halves(rank)), make, **option)
+    model, optimizer = wrap(None, make, norm=False)
+    script(model, optimizer, JOINED, at_twice_the_running_norm() if clips else None)
+    assert_job_has(job, model)
+
+
 @pytest.mark.parametrize("everyone", [True, False])
 def test_a_skip_says_whether_it_is_for_everyone(job, everyone):
     def script(model, optimizer, rank):
