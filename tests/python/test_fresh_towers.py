@@ -112,7 +112,8 @@ def test_a_preview_is_clipped_for_outliers_in_cold_rows(up):
 
     seen = np.concatenate(run_all(work))
     # A clock moves the tower by 2e-4. Clipped by the tower's own norm, it would move by 0.1.
-    assert seen.size > steps and 0.004 < seen.max() < 0.02
+    assert seen.size > steps
+    assert 0.004 < seen.max() < 0.02
 
 
 def test_the_pytorch_adapter_asks_for_previews_only_if_told(up, monkeypatch):

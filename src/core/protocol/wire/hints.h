@@ -16,7 +16,8 @@ pb::Preview::Sketch SketchOf(std::span<const Payload> slices, std::span<const Ta
 // Makes `sum` the header for both. A malformed sketch counts as none.
 void AddHint(pb::Preview::Hint& sum, const pb::Preview::Hint& part);
 
-// About what a round of just these steps will have. None if a step has no sketch, or one overflowed.
+// About what a round of just these steps will have. None if a step has no sketch, or one
+// overflowed.
 std::optional<pb::Squares> SquaresOf(const pb::Preview::Hint& sum);
 
 }  // namespace paceline
