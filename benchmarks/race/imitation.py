@@ -22,7 +22,7 @@ from hosts import Result, processes
 from logs import Batch, Layout, Teacher
 from models import TOWERS, make_tower
 from on_async_peers import Push, Tower
-from race import FRESH_CLOCKS, Race, race_of
+from race import Race, race_of
 from report import final_loss, largest_rise, seconds_to, target_of
 from rows import Rows, tables_of_rows
 from torch import Tensor
@@ -65,6 +65,7 @@ class Rounding(NamedTuple):
     row_read: Callable[[Tensor], Tensor]
 
 
+_FRESH_CLOCKS = 32  # In which the adapter fetches no rows early.
 _ROUNDINGS = {
     "32": Rounding(Tensor.float, Tensor.float, Tensor.float),
     "16": Rounding(in_16_bits, in_16_bits, in_16_bits),
@@ -115,7 +116,7 @@ class OldReads:
 
     def follow(self, ids: Tensor, values: Tensor) -> None:
         self._clock += 1
-        fresh = self._hot[ids] | (self._clock <= FRESH_CLOCKS)
+        fresh = self._hot[ids] | (self._clock <= _FRESH_CLOCKS)
         self.weights[ids[fresh]] = values[fresh]
         self._unread.append((ids[~fresh], values[~fresh]))
         if len(self._unread) > self._age:

@@ -102,13 +102,13 @@ def referee(site: Site, race: Race, probe: Probe, monitor: Monitor | None = None
             why = "it reached its time limit"
         else:
             answers = scorer.look(seconds)
-    result = tally(store, site, race, began, seconds, monitor)
     if answers or not why:
-        scorer.look(seconds)
+        scorer.look(seconds)  # At once, since a system that was cut off trains on.
+    result = tally(store, site, race, began, seconds, monitor)
     if not why and (result["trained"] != race.examples or result["trained_twice"]):
         why = "it trained {trained} examples, and {trained_twice} twice".format(**result)
     scorer.score()
-    curve = [(min(at, seconds), loss) for at, loss in scorer.curve]
+    curve = [(at if why else min(at, seconds), loss) for at, loss in scorer.curve]
     publish(store, result | {"curve": curve, "unfinished": why})
 
 

@@ -15,9 +15,9 @@ from torch.distributed import Store
 
 import paceline
 
-# In turn: the system's loop gives a batch, its examples are drawn, the tower has its inputs and
-# weights, the gradients are there, and the system has taken them.
-PHASES = "loop", "input", "read", "compute", "push"
+# In turn: the loop has a batch of examples, the tower has its inputs and weights, the gradients are
+# there, and the system has taken them.
+PHASES = "loop", "read", "compute", "push"
 
 _SEND_SECONDS = 1
 _TIMES_TICKETS = 17  # One worker in so many. It is prime, so they differ in their place on a host.
