@@ -67,6 +67,10 @@ def print_table(heads: list[str], rows: Iterable[list[str]]) -> None:
     print()
 
 
+def title_of(result: Result) -> str:
+    return "{model}, width {width}, {workers} workers".format(**result)
+
+
 def remarks(result: Result) -> list[str]:
     failures = result.get("failures", [])
     said = [f"UNFINISHED: {result['unfinished']}"] if result.get("unfinished") else []
@@ -98,7 +102,7 @@ def row(name: str, entries: dict[str, dict[int, Result]]) -> list[str]:
 def report(results: Iterable[Result]) -> None:
     tables: dict[str, Any] = defaultdict(lambda: defaultdict(dict))
     for result in results:
-        title = "{model}, {workers} workers".format(**result)
+        title = title_of(result)
         for remark in remarks(result):
             print("{}, {entry}, seed {seed}: {}".format(title, remark, **result))
         if not result["curve"]:
