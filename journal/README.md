@@ -8,6 +8,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [A fair race](fair-race.md)
 - [The race with hundreds of workers, and with faults](race-at-size.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [The fast lane](fast-lane.md)
 - [Early rows](early-rows.md)
 - [Rounding what crosses a link](rounding.md)
