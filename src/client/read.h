@@ -18,6 +18,7 @@ struct Read::State {
   Clock clock = 0;
   int64_t bound = 0;
   Freshness freshness;
+  std::optional<double> hot_progress;  // Of its towers and hot rows, if a preview gave them.
   bool previewed = false;
   bool rounded = false;
 };

@@ -1,6 +1,7 @@
 // How a step keeps its towers fresh. A tower is a dense table under an optimizer.
 #pragma once
 
+#include <algorithm>
 #include <set>
 #include <span>
 
@@ -9,6 +10,18 @@
 #include "core/model/preview.h"
 
 namespace paceline {
+
+// How far the job had trained what a step has read.
+struct ReadProgress {
+  double oldest = 0;
+  double hot = 0;  // Of its towers and hot rows.
+
+  // What the rows' gradient is damped by. While cold rows carry under half of it, the fresh half
+  // corrects them before any delay can make them swing. See journal/age-of-previewed-rows.md.
+  double OfRows(double cold_share) const {
+    return hot - std::max(2 * cold_share - 1, 0.0) * (hot - oldest);
+  }
+};
 
 class TowerReads {
  public:
@@ -21,6 +34,7 @@ class TowerReads {
 
   // Moves the towers and hot rows out of a step's slices, unless its wave has no use for them.
   void TakeUrgent(std::span<const TableRows> rows, StepContents& step);
+  double cold_share() const { return hint_maker_.cold_share(); }
 
  private:
   void AwaitQuorum(Deadline deadline);

@@ -20,5 +20,12 @@ TEST(TowerReads, ATowerFromALaterCommitDoesNotHideTheVersionOfPreviewedRows) {
   EXPECT_TRUE(read.previewed);
 }
 
+TEST(ReadProgress, OfRowsIsTheHotOnesUntilColdOnesCarryHalfOfTheGradient) {
+  const ReadProgress read{.oldest = 7, .hot = 9};
+  EXPECT_EQ(read.OfRows(0.25), 9);
+  EXPECT_EQ(read.OfRows(0.75), 8);
+  EXPECT_EQ(read.OfRows(1), 7);
+}
+
 }  // namespace
 }  // namespace paceline

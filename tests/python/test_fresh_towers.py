@@ -116,6 +116,31 @@ def test_a_preview_is_clipped_for_outliers_in_cold_rows(up):
     assert 0.004 < seen.max() < 0.02
 
 
+def test_previewed_rows_are_damped_only_if_cold_ones_carry_their_gradient(up):
+    cluster, steps, cold = up(min_workers=WORKERS, patient=True), 30, 500
+
+    def hot_rows_move(name, cold_gradient):
+        gradient = np.full((1 + cold, 64), cold_gradient, np.float32)
+        gradient[0] = 1
+
+        def work(rank):
+            with cluster.connect(f"w{rank}") as worker:
+                tower = worker.dense("tower", size=100, **COUNTING)
+                rows = worker.sparse(name, dim=64, **COUNTING | {"age_aware": True})
+                for index in range(steps):
+                    keys = np.append(0, 1 + (index * WORKERS + rank) * cold + np.arange(cold))
+                    step = worker.begin(timeout=60)
+                    step.read({tower: None, rows: keys}, preview=True)
+                    worker.prefetch({rows: np.append(0, keys[1:] + WORKERS * cold)})
+                    time.sleep(0.01)
+                    step.push({tower: np.ones(100), rows: (keys, gradient)})
+
+        run_all(work)
+        return -cluster.observe(name, [0])[0, 0]
+
+    assert hot_rows_move("hot", 0.01) > 1.5 * hot_rows_move("cold", 1)
+
+
 def test_the_pytorch_adapter_asks_for_previews_only_if_told(up, monkeypatch):
     asked, read = [], paceline.Step.read
 
