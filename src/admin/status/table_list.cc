@@ -56,13 +56,14 @@ std::vector<ListedTable> ListTablesWithSizes(Operator& job, Duration timeout) {
       ListedTable& sum = sums[size.table()];
       sum.rows += size.rows();
       sum.bytes += size.bytes();
+      sum.evicted += size.evicted();
       sum.most_rows = std::max(sum.most_rows, size.rows());
     }
   }
   std::vector<ListedTable> tables;
   for (const auto& [id, spec] : catalog) {
     tables.push_back(
-        {spec, spec.dim() > 0 ? sums[id].rows : spec.size(), sums[id].bytes, sums[id].most_rows});
+        {spec, spec.dim() > 0 ? sums[id].rows : spec.size(), sums[id].bytes, sums[id].most_rows, sums[id].evicted});
   }
   std::ranges::sort(tables, {}, [](const ListedTable& table) { return table.spec.name(); });
   return tables;

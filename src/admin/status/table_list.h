@@ -12,6 +12,7 @@ struct ListedTable {
   uint64_t rows = 0;  // For a dense table, its floats.
   uint64_t bytes = 0;
   uint64_t most_rows = 0;  // On one shard.
+  uint64_t evicted = 0;    // Since it was declared or restored.
 };
 
 // By name, with all that was acknowledged before the call. Throws Unavailable at the timeout.

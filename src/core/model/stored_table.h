@@ -111,6 +111,8 @@ class StoredTable : public TableReader {
   virtual void Sweep(int64_t /*clock*/, int64_t /*passed*/,
                      const std::function<void(uint64_t key)>& /*before_erasing*/) {}
 
+  // How many live rows this object has given up to make room.
+  virtual uint64_t evictions() const { return 0; }
   // What would be freed if every row expired.
   virtual size_t expiring_bytes() const { return 0; }
   // About how many bytes writing these rows would add.

@@ -226,6 +226,7 @@ pb::ReplicaBeat Replica::Report() const {
   pb::ReplicaTotals& totals = *beat.mutable_totals();
   *totals.mutable_capacity() = capacity_;
   totals.set_rows(served.rows);
+  totals.set_evicted_rows(served.evicted_rows);
   totals.set_table_bytes(served.bytes);
   totals.set_staged_bytes(staging_area_.staged_bytes());
   totals.set_pushed_bytes(staging_area_.pushed_bytes());

@@ -56,6 +56,7 @@ class ServedShard {
     size_t bytes = 0;       // With the new rows of the pieces that are held.
     size_t held_bytes = 0;  // Of those pieces.
     size_t pinned_bytes = 0;
+    uint64_t evicted_rows = 0;
 
     size_t image_bytes() const { return bytes + held_bytes; }
   };
