@@ -10,8 +10,8 @@ Block BlockLayout::BlockAt(uint32_t index) const {
   Block block;
   block.row = index / columns_ / side_ * side_;
   block.rows = std::min(side_, rows_ - block.row);
-  block.column = (index - block.row * columns_) / (block.rows * side_) * side_;
-  block.columns = std::min(side_, columns_ - block.column);
+  block.column = (index - block.row * columns_) / (block.rows * width_) * width_;
+  block.columns = std::min(width_, columns_ - block.column);
   block.first = block.row * columns_ + block.column * block.rows;
   return block;
 }
@@ -50,11 +50,13 @@ uint16_t LayoutMarkOf(const pb::TableSpec& spec) {
 }
 
 void CutIntoBlocks(pb::TableSpec& spec) {
-  if (spec.shape_size() != 2 || spec.optimizer().block() <= 1) return;
+  const bool for_optimizer = spec.shape_size() == 2 && spec.optimizer().block() > 1;
+  if (!for_optimizer && (spec.shape_size() < 2 || spec.max_norm() == 0)) return;
   pb::Blocks& blocks = *spec.mutable_blocks();
   blocks.set_rows(spec.shape(0));
-  blocks.set_columns(spec.shape(1));
-  blocks.set_side(static_cast<uint32_t>(spec.optimizer().block()));
+  blocks.set_columns(spec.size() / spec.shape(0));
+  blocks.set_side(for_optimizer ? static_cast<uint32_t>(spec.optimizer().block()) : 1);
+  blocks.set_whole_rows(!for_optimizer);
 }
 
 void PlaceBlocks(pb::TableSpec& spec, const Catalog& catalog, uint32_t shards) {

@@ -64,6 +64,7 @@ class BlockLayout {
       : rows_(blocks.rows()),
         columns_(blocks.columns()),
         side_(blocks.side()),
+        width_(blocks.whole_rows() ? columns_ : side_),
         rotation_(blocks.rotation()) {}
 
   uint32_t EdgeNear(uint32_t index) const;
@@ -71,6 +72,7 @@ class BlockLayout {
   uint32_t rows_;
   uint32_t columns_;
   uint32_t side_;
+  uint32_t width_;
   uint32_t rotation_;
 };
 
@@ -81,10 +83,10 @@ uint16_t LayoutMarkOf(const pb::TableSpec& spec);
 // A follower's copy has a table's blocks, but not its optimizer.
 inline bool TurnsBlocks(const pb::TableSpec& spec) {
   const pb::Optimizer::Kind kind = spec.optimizer().kind();
-  return spec.has_blocks() && (kind == pb::Optimizer::SHAMPOO || kind == pb::Optimizer::KL_SHAMPOO);
+  return spec.has_blocks() && !spec.blocks().whole_rows() && (kind == pb::Optimizer::SHAMPOO || kind == pb::Optimizer::KL_SHAMPOO);
 }
 
-// Gives a table the blocks that its optimizer needs, if any.
+// Gives a table the blocks that its optimizer or its `max_norm` needs, if any.
 void CutIntoBlocks(pb::TableSpec& spec);
 // Deals them to the shards that hold least of the other tables' blocks, unless the table is known.
 void PlaceBlocks(pb::TableSpec& spec, const Catalog& catalog, uint32_t shards);

@@ -48,6 +48,50 @@ DenseTable::DenseTable(const pb::TableSpec& spec, ShardIndex shard, const Parall
       }
     }
   });
+  ConstrainInPlace();
+}
+
+template <typename Write>
+void DenseTable::ForEachRunOutside(const Write& write) const {
+  if (!constraint().is_set()) return;
+  const size_t row = spec().max_norm() > 0 ? spec().size() / spec().shape(0) : 1;
+  const size_t most = std::max<size_t>(kPartFloats / row, 1) * row;
+  const Buffer room(std::max<size_t>(std::min<size_t>(most, stripe_.size()), 1) * sizeof(float));
+  for (size_t at = 0; at < stripe_.size(); at += most) {
+    const std::span<float> run = room.As<float>().first(std::min(most, stripe_.size() - at));
+    for (size_t done = 0; done < run.size();) {
+      const auto held = planes_[0][(at + done) / kPartFloats].floats().subspan((at + done) % kPartFloats);
+      const size_t count = std::min(held.size(), run.size() - done);
+      std::copy_n(held.begin(), count, &run[done]);
+      done += count;
+    }
+    const size_t unit = spec().max_norm() > 0 ? row : run.size();
+    bool changed = false;
+    for (size_t first = 0; first < run.size(); first += unit)
+      changed |= constraint().Apply(run.subspan(first, unit));
+    if (changed) write(at, run);
+  }
+}
+
+uint64_t DenseTable::ConstrainInPlace() {
+  uint64_t fingerprint = 0;
+  ForEachRunOutside([&](size_t at, std::span<const float> run) {
+    WriteRun(0, at, run);
+    fingerprint += Fingerprint(run, id() + at);
+  });
+  return fingerprint;
+}
+
+uint64_t DenseTable::Constrain(int64_t clock) {
+  uint64_t fingerprint = 0;
+  ForEachRunOutside([&](size_t at, std::span<const float> run) {
+    const SectionHeader header = {.kind = SectionKind::kDense,
+                                  .rows = static_cast<uint32_t>(run.size()),
+                                  .width = 1,
+                                  .first = static_cast<uint32_t>(stripe_.begin + at)};
+    fingerprint += Assign({header, {}, run}, clock);
+  });
+  return fingerprint;
 }
 
 // It shares the pages until either changes them.
@@ -76,7 +120,7 @@ uint64_t DenseTable::Apply(std::span<const Section> delta, const TableUpdate& up
   }
   ShareWork(parallel, bytes(), delta.size(),
             [&](size_t i) { fingerprint += ApplyToPage(delta[i], rule, moves.As<float>()); });
-  return fingerprint;
+  return fingerprint + ConstrainInPlace();
 }
 
 uint64_t DenseTable::ApplyToPage(const Section& sum, const UpdateRule& rule,
@@ -109,9 +153,13 @@ void DenseTable::TakeChores(Chores& chores) {
 
 uint64_t DenseTable::Assign(const Section& section, int64_t /*clock*/) {
   if (section.kind == SectionKind::kBlockState) return shampoo_.value().Assign(section);
-  size_t at = section.first - stripe_.begin;
-  for (std::span<const float> rest = section.values; !rest.empty();) {
-    Page& page = planes_[section.plane][at / kPartFloats];
+  WriteRun(section.plane, section.first - stripe_.begin, section.values);
+  return Fingerprint(section.values, Mix(id() + section.first) + section.plane);
+}
+
+void DenseTable::WriteRun(uint32_t plane, size_t at, std::span<const float> values) {
+  for (std::span<const float> rest = values; !rest.empty();) {
+    Page& page = planes_[plane][at / kPartFloats];
     const Page old = page.Detach();
     std::ranges::copy(old.floats(), page.floats().begin());
     const std::span<float> room = page.floats().subspan(at % kPartFloats);
@@ -120,7 +168,6 @@ uint64_t DenseTable::Assign(const Section& section, int64_t /*clock*/) {
     rest = rest.subspan(count);
     at += count;
   }
-  return Fingerprint(section.values, Mix(id() + section.first) + section.plane);
 }
 
 Draft DenseTable::SharePage(const std::vector<Page>& pages, uint32_t plane, uint32_t page) const {

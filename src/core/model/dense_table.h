@@ -24,6 +24,9 @@ class DenseTable : public StoredTable {
   std::unique_ptr<StoredTable> CopyFor(std::span<const uint64_t> keys,
                                        int64_t clock) const override;
   void TakeChores(Chores& chores) override;
+  // Assigns what brings the weights within the constraint, and returns a fingerprint. A section may
+  // end amid a row, so Assign cannot do that itself.
+  uint64_t Constrain(int64_t clock);
   size_t rows() const override { return 0; }
   size_t bytes() const override {
     return planes_.size() * stripe_.size() * sizeof(float) + (shampoo_ ? shampoo_->bytes() : 0);
@@ -36,6 +39,11 @@ class DenseTable : public StoredTable {
 
   // Adds any `moves`, which are for the whole stripe, after the rule.
   uint64_t ApplyToPage(const Section& sum, const UpdateRule& rule, std::span<const float> moves);
+  // Calls `write` with runs that begin at a float of the stripe, and must replace what is there.
+  template <typename Write>
+  void ForEachRunOutside(const Write& write) const;
+  void WriteRun(uint32_t plane, size_t at, std::span<const float> values);
+  uint64_t ConstrainInPlace();
   Draft SharePage(const std::vector<Page>& pages, uint32_t plane, uint32_t page) const;
   void AnswerFrom(const std::vector<Page>& weights, const Section& query, Drafts& answer) const;
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "core/base/parallel.h"
+#include "core/model/constraint.h"
 #include "core/model/moving_average.h"
 #include "core/model/optimizer.h"
 #include "core/model/slice_format.h"
@@ -84,11 +85,15 @@ struct TableUpdate {
 class StoredTable : public TableReader {
  public:
   explicit StoredTable(const pb::TableSpec& spec)
-      : spec_(spec), id_(TableIdOf(spec.name())), average_(spec) {}
+      : spec_(spec), id_(TableIdOf(spec.name())), average_(spec), constraint_(spec) {}
 
   const pb::TableSpec& spec() const { return spec_; }
   // Rows must keep their layout and their expiry.
-  void set_spec(const pb::TableSpec& spec) { spec_ = spec; }
+  void set_spec(const pb::TableSpec& spec) {
+ spec_ = spec;
+ constraint_ = Constraint(spec);
+ }
+  const Constraint& constraint() const { return constraint_; }
   TableId id() const { return id_; }
   uint64_t progress() const { return progress_; }
   void set_progress(uint64_t progress) { progress_ = progress; }
@@ -129,6 +134,7 @@ class StoredTable : public TableReader {
   TableId id_;
   uint64_t progress_ = 0;
   MovingAverage average_;
+  Constraint constraint_;
 };
 
 }  // namespace paceline
