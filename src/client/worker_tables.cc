@@ -7,9 +7,12 @@
 
 #include "client/catalog.h"
 #include "client/table_options.h"
+#include "client/table_sizes.h"
 #include "client/uploads.h"
 #include "client/worker_state.h"
 #include "core/model/block_layout.h"
+#include "core/model/constraint.h"
+#include "core/model/row_layout.h"
 
 namespace paceline {
 namespace {
@@ -23,14 +26,61 @@ void NoteChangedRate(Worker::State& worker, const pb::TableSpec& declared) {
                   declared.name(), lr, declared.optimizer().lr()));
 }
 
+// Before a declaration. The ledger decides, since other workers may come with the same one.
+void Replace(Worker::State& worker, const pb::TableSpec& spec, ReplaceOptimizer how,
+             Deadline deadline) {
+  if (how == ReplaceOptimizer::kNever) return;
+  worker.driver.Barrier(deadline);
+  const pb::TableSpec* known = worker.driver.FindTable(TableIdOf(spec.name()));
+  if (known == nullptr || Describe(known->optimizer()) == Describe(spec.optimizer())) return;
+  pb::Command command;
+  pb::TableChange& change = *command.mutable_alter();
+  change.set_name(spec.name());
+  *change.mutable_declared() = spec;
+  change.set_reset_state(how == ReplaceOptimizer::kResetState);
+  pb::TableSpec changed = *known;
+  *changed.mutable_optimizer() = spec.optimizer();
+  if (changed.dim() > 0 && RowLayout(changed).width > RowLayout(*known).width) {
+    Operator job(worker.job, Role::kWorker);
+    const Duration left = deadline ? *deadline - Time::clock::now() : Duration(24h);
+    for (const ListedTable& table : ListTablesWithSizes(job, left)) {
+      if (table.spec.name() == spec.name())
+        change.set_shard_bytes(GrowthOnFullestShard(table, changed));
+    }
+  }
+  worker.driver.Run(fmt::format("to replace the optimizer of table '{}'", spec.name()),
+                    std::move(command), deadline);
+}
+
+// The ledger's refusals are in stored logs, so the advice is added here.
+[[noreturn]] void RefuseWithAdvice(Driver& driver, const pb::TableSpec& spec,
+                                   const InvalidArgument& refusal) {
+  std::string text = refusal.what();
+  const pb::TableSpec* known = driver.FindTable(TableIdOf(spec.name()));
+  if (known == nullptr || text.find("cannot be declared as") == std::string::npos) throw refusal;
+  if (Learns(known->optimizer()) && Learns(spec.optimizer()) &&
+      Describe(known->optimizer()) != Describe(spec.optimizer())) {
+    text += ". To keep its weights under the new optimizer, give replace_optimizer";
+  }
+  if (DescribeConstraints(*known) != DescribeConstraints(spec))
+    text += ". `paceline table set` changes a clamp or a max_norm";
+  throw InvalidArgument(text);
+}
+
 Table Declare(Worker::State& worker, const Table& shape, const TableOptions& options,
               Timeout timeout) {
   worker.With([](Membership&) {});
   pb::TableSpec spec = MakeSpec(shape, options);
   const uint32_t shards = worker.driver.config().shards;
   worker.driver.With([&](const Session& session) { PlaceBlocks(spec, session.catalog(), shards); });
-  DeclareTable(worker.driver, {&spec, options.initial_keys, options.initial_values},
-               DeadlineAfter(timeout), worker.declaration);
+  const Deadline deadline = DeadlineAfter(timeout);
+  Replace(worker, spec, options.replace_optimizer, deadline);
+  try {
+    DeclareTable(worker.driver, {&spec, options.initial_keys, options.initial_values}, deadline,
+                 worker.declaration);
+  } catch (const InvalidArgument& refusal) {
+    RefuseWithAdvice(worker.driver, spec, refusal);
+  }
   NoteChangedRate(worker, spec);
   return TableOf(spec);
 }
@@ -188,6 +238,7 @@ TableLoader Worker::load(std::string_view name, uint32_t dim, const TableOptions
   const pb::TableSpec spec = MakeSpec({.name = std::string(name), .dim = dim}, options);
   CheckUpload({&spec, options.initial_keys, options.initial_values});
   const Deadline deadline = DeadlineAfter(timeout);
+  Replace(*state_, spec, options.replace_optimizer, deadline);
   TableLoad load(state_->driver, spec, deadline, state_->declaration);
   load.Add(options.initial_keys, options.initial_values, deadline);
   return TableLoader(

@@ -31,24 +31,37 @@ class DenseTable::Pinned final : public PinnedTable {
 };
 
 DenseTable::DenseTable(const pb::TableSpec& spec, ShardIndex shard, const Parallel& parallel)
-    : StoredTable(spec), stripe_(StripeOf(spec, shard)) {
-  if (TurnsBlocks(spec) && stripe_.size() > 0) shampoo_.emplace(spec, shard);
-  const size_t pages = (stripe_.size() + kPartFloats - 1) / kPartFloats;
-  planes_.assign(1 + StatePlanes(spec), std::vector<Page>(pages));
+    : StoredTable(spec), shard_(shard), stripe_(StripeOf(spec, shard)) {
+  std::vector<Page>& weights = planes_.emplace_back((stripe_.size() + kPartFloats - 1) / kPartFloats);
   const Initializer initializer(spec);
-  const float initial_state = ToFloat(StateOf(spec.optimizer()).start);
-  ShareWork(parallel, bytes(), pages, [&](size_t page) {
+  ShareWork(parallel, stripe_.size() * sizeof(float), weights.size(), [&](size_t page) {
     const uint32_t first = stripe_.begin + page * kPartFloats;
-    for (std::vector<Page>& plane : planes_) {
-      plane[page] = Page(std::min(kPartFloats, stripe_.end - first) * sizeof(float));
-      if (&plane == planes_.data()) {
-        initializer.FillRun(first, plane[page].floats());
-      } else {
-        std::ranges::fill(plane[page].floats(), initial_state);
-      }
+    weights[page] = Page(std::min(kPartFloats, stripe_.end - first) * sizeof(float));
+    initializer.FillRun(first, weights[page].floats());
+  });
+  ResetState(parallel);
+  ConstrainInPlace();
+}
+
+void DenseTable::ResetState(const Parallel& parallel) {
+  shampoo_.reset();
+  if (TurnsBlocks(spec()) && stripe_.size() > 0) shampoo_.emplace(spec(), shard_);
+  const size_t pages = planes_.front().size();
+  planes_.resize(1);
+  planes_.resize(1 + StatePlanes(spec()), std::vector<Page>(pages));
+  const float initial_state = ToFloat(StateOf(spec().optimizer()).start);
+  ShareWork(parallel, DenseTable::bytes(), pages, [&](size_t page) {
+    for (std::vector<Page>& plane : std::span(planes_).subspan(1)) {
+      plane[page] = Page(planes_.front()[page].size());
+      std::ranges::fill(plane[page].floats(), initial_state);
     }
   });
-  ConstrainInPlace();
+}
+
+void DenseTable::ChangeOptimizer(const pb::TableSpec& spec, bool resets_state,
+                                 const Parallel& parallel) {
+  set_spec(spec);
+  if (resets_state) ResetState(parallel);
 }
 
 template <typename Write>

@@ -18,6 +18,8 @@ class DenseTable : public StoredTable {
   uint64_t Apply(std::span<const Section> delta, const TableUpdate& update,
                  const Parallel& parallel) override;
   uint64_t Assign(const Section& section, int64_t clock) override;
+  void ChangeOptimizer(const pb::TableSpec& spec, bool resets_state,
+                       const Parallel& parallel) override;
   void PlanAnswer(const Section& query, Drafts& answer) const override;
   CopiedBytes Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const override;
   std::unique_ptr<PinnedTable> Pin() const override;
@@ -44,9 +46,11 @@ class DenseTable : public StoredTable {
   void ForEachRunOutside(const Write& write) const;
   void WriteRun(uint32_t plane, size_t at, std::span<const float> values);
   uint64_t ConstrainInPlace();
+  void ResetState(const Parallel& parallel);
   Draft SharePage(const std::vector<Page>& pages, uint32_t plane, uint32_t page) const;
   void AnswerFrom(const std::vector<Page>& weights, const Section& query, Drafts& answer) const;
 
+  ShardIndex shard_;
   Stripe stripe_;
   std::vector<std::vector<Page>> planes_;  // The weights' pages, then those of each state.
   std::optional<ShampooBlocks> shampoo_;

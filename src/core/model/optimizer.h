@@ -24,6 +24,8 @@ bool Learns(const pb::Optimizer& optimizer);
 // SGD's and RMSprop's momentum, or Adam's beta1. None if a step cannot set it.
 std::optional<double> MomentumOf(const pb::Optimizer& optimizer);
 OptimizerState StateOf(const pb::Optimizer& optimizer);
+// Whether the second's formula reads the state as the first has left it.
+bool SharesState(const pb::Optimizer& first, const pb::Optimizer& second);
 // The result refers to `round.spec`.
 RuleForShare PrepareUpdate(const TableRound& round);
 

@@ -105,6 +105,11 @@ class StoredTable : public TableReader {
                          const Parallel& parallel) = 0;
   virtual uint64_t Assign(const Section& section, int64_t clock) = 0;
 
+  // Takes a spec that differs only in its optimizer. Unless the state is reset, the two must share
+  // it. The weights and their average stay.
+  virtual void ChangeOptimizer(const pb::TableSpec& spec, bool resets_state,
+                               const Parallel& parallel) = 0;
+
   virtual void ForgetCounts(std::span<const uint64_t> /*keys*/) {}
   // What rounds up to release 0.3.0 did once very many keys awaited admission.
   virtual void SketchLargeCounts() {}

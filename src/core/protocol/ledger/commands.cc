@@ -184,9 +184,11 @@ bool Ledger::ChangeTables(const pb::Command& command, pb::Outcome& outcome, Roun
       note("table", "dropped " + command.drop());
       return false;
     case pb::Command::kAlter:
-      effect.altered = Alter(command.alter());
-      note("table",
-           fmt::format("changed {} to ({})", command.alter().name(), Describe(*effect.altered)));
+      Alter(command.alter(), effect);
+      if (!effect.altered) return false;
+      note("table", fmt::format("changed {} to ({}){}", command.alter().name(),
+                                Describe(*effect.altered),
+                                effect.resets_state ? ", and reset its optimizer's state" : ""));
       return false;
     case pb::Command::kRestore:
       Restore(command.restore(), outcome, effect);

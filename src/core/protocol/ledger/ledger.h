@@ -65,6 +65,7 @@ struct RoundEffect {
   std::optional<Clock> cleared;      // Every table goes, and rows age from this clock on.
   std::optional<TableId> dropped;
   std::optional<pb::TableSpec> altered;
+  bool resets_state = false;  // Of that table's optimizer.
   std::vector<pb::TableSpec> declared;
   std::vector<pb::TableSpec> emptied;
   std::optional<std::vector<ArchiveEntry>> archived;  // For WriteArchive.
@@ -208,7 +209,8 @@ class Ledger {
   void SetRateOf(int number, double lr);
   int NumberOf(const std::string& table) const;
   void Drop(int number);
-  pb::TableSpec Alter(const pb::TableChange& change);
+  // Leaves the effect alone if a declaration needs no change.
+  void Alter(pb::TableChange change, RoundEffect& effect);
   void AdoptShape(const pb::TableSpec& spec);
 
   // In crowding.cc.

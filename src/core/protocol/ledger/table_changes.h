@@ -5,8 +5,12 @@
 
 namespace paceline {
 
-// Throws InvalidArgument before it changes anything.
-void ChangeOptions(const pb::TableChange& change, pb::TableRecord& table);
+// Returns whether the optimizer's state starts afresh. Throws InvalidArgument before it changes
+// anything.
+bool ChangeOptions(const pb::TableChange& change, pb::TableRecord& table);
+
+// A worker's declaration may replace the optimizer, and change nothing else.
+pb::TableChange OnlyOptimizerOf(const pb::TableChange& by_declaration);
 
 // Gives `known` each of the declared options that the table once had, since a script that names
 // them may yet be restarted.

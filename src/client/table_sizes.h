@@ -18,4 +18,7 @@ struct ListedTable {
 // By name, with all that was acknowledged before the call. Throws Unavailable at the timeout.
 std::vector<ListedTable> ListTablesWithSizes(Operator& job, Duration timeout);
 
+// The bytes that a sparse table's rows gain if it gets this spec.
+uint64_t GrowthOnFullestShard(const ListedTable& table, const pb::TableSpec& changed);
+
 }  // namespace paceline

@@ -1,9 +1,12 @@
-#include "admin/status/table_list.h"
+#include "client/table_sizes.h"
 
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <thread>
+
+#include "core/model/row_layout.h"
+#include "core/model/row_map.h"
 
 namespace paceline {
 namespace {
@@ -67,6 +70,12 @@ std::vector<ListedTable> ListTablesWithSizes(Operator& job, Duration timeout) {
   }
   std::ranges::sort(tables, {}, [](const ListedTable& table) { return table.spec.name(); });
   return tables;
+}
+
+uint64_t GrowthOnFullestShard(const ListedTable& table, const pb::TableSpec& changed) {
+  if (changed.dim() == 0) return 0;
+  const size_t before = RowMap::BytesFor(table.most_rows, RowLayout(table.spec).width);
+  return std::max(RowMap::BytesFor(table.most_rows, RowLayout(changed).width), before) - before;
 }
 
 }  // namespace paceline
