@@ -12,6 +12,7 @@
 #include "client/worker_state.h"
 #include "core/model/block_layout.h"
 #include "core/model/constraint.h"
+#include "core/model/erasure.h"
 #include "core/model/row_layout.h"
 
 namespace paceline {
@@ -294,6 +295,21 @@ double Step::lr(const Table& table) const { return RateOf(state_->worker->driver
 
 void Worker::assign(const std::vector<Update>& updates, Timeout timeout) {
   Assign(*state_, updates, std::nullopt, timeout);
+}
+
+void Worker::erase(const Table& table, std::span<const uint64_t> keys, Timeout timeout) {
+  State& worker = *state_;
+  const Deadline deadline = DeadlineAfter(timeout);
+  worker.With([](Membership&) {});
+  std::vector<Payload> slices =
+      SplitErasure(SpecOf(worker.driver, table), keys, worker.driver.config().shards);
+  if (keys.empty()) return;
+  worker.AwaitPushes(deadline);
+  const absl::Cleanup outdate = [&] { worker.epoch.Raise(); };
+  pb::Command command;
+  command.set_author(worker.driver.config().worker_name);
+  command.mutable_assign();
+  worker.driver.Run("to erase ids", std::move(command), deadline, std::move(slices));
 }
 
 Assigned Worker::assign_if(const std::vector<Update>& updates, const Condition& condition,
