@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "core/model/optimizer.h"
 #include "core/protocol/client/known_tables.h"
 #include "core/protocol/coordinator/command_filter.h"
 #include "core/protocol/coordinator/views.h"
@@ -43,6 +44,31 @@ class TableChanges : public LedgerTest {
     client.Learn(view);
   }
 };
+
+TEST_F(TableChanges, OnlyTheFirstOfTheWorkersThatReplaceAnOptimizerChangesAnything) {
+  pb::TableSpec spec = Spec("t", 4);
+  *spec.mutable_optimizer() = MakeOptimizer("Adagrad", {});
+  Declare(spec);
+  const auto replace = [&] {
+    pb::TableChange& change = *Command().mutable_alter();
+    change.set_name("t");
+    change.set_reset_state(true);
+    change.set_expire_after(5);  // No worker may change that.
+    *change.mutable_declared() = spec;
+    Commit();
+    return state().reshaped_at();
+  };
+  *spec.mutable_optimizer() = MakeOptimizer("Adam", {});
+  const Version first = replace();
+  EXPECT_EQ(first, state().version());
+  EXPECT_EQ(replace(), first);
+  EXPECT_EQ(Describe(state().tables(0).spec()), Describe(spec));
+
+  *spec.mutable_optimizer() = MakeOptimizer("SGD", {});
+  spec.set_dim(5);
+  EXPECT_EQ(replace(), first);
+  EXPECT_THAT(LastOutcome().error(), HasSubstr("cannot be declared as"));
+}
 
 TEST_F(TableChanges, DroppedTablesLeaveNothingThatGrows) {
   for (int day = 0; day < 100; ++day) {

@@ -55,7 +55,11 @@ void Client::Declare(const pb::TableSpec& spec, bool upload) {
   if (!upload) return Submit(command);
   Cells values{};
   for (float& value : values) value = static_cast<float>(random().Between(-3, 3));
-  const uint64_t sequence = session_->Submit(command, SlicesOf(spec, values, job_.plan.shards));
+  Upload(command, SlicesOf(spec, values, job_.plan.shards), values);
+}
+
+void Client::Upload(const pb::Command& command, std::vector<Payload> slices, const Cells& values) {
+  const uint64_t sequence = session_->Submit(command, std::move(slices));
   job_.history.NoteUpload(peer(), sequence, values);
   commands_[sequence] = command;
 }

@@ -54,6 +54,8 @@ class Client : public Hosted<Host>, private AggregatorHost {
   void Submit(const pb::Command& command, std::vector<Payload> upload = {});
   // With random initial values, if `upload`.
   void Declare(const pb::TableSpec& spec, bool upload);
+  // The history learns what the slices stand for.
+  void Upload(const pb::Command& command, std::vector<Payload> slices, const Cells& values);
   bool commands_pending() const { return !commands_.empty(); }
 
   PendingRead StartRead(std::vector<std::string> tables, std::optional<Clock> clock, Version floor);

@@ -51,6 +51,7 @@ class History {
 
   void NotePush(StepId id, PushedStep step);
   void NoteUpload(Peer session, uint64_t sequence, const Cells& values);
+  bool has_replaced_optimizer() const { return has_replaced_optimizer_; }
   // A worker has begun the clock, so its mode and rate may no longer change.
   void NoteBegun(Clock clock) { highest_begun_ = std::max(highest_begun_, clock); }
   void Commit(const pb::Manifest& manifest);
@@ -114,6 +115,7 @@ class History {
   std::map<StepId, PushedStep> steps_;
   std::map<std::string, std::vector<StepId>> saved_by_name_;
   std::map<CommandId, Cells> uploads_;
+  bool has_replaced_optimizer_ = false;
   std::map<CommandId, Version> commands_;
   std::set<CommandId> declarations_;  // That were accepted.
   std::map<std::string, std::map<uint64_t, std::vector<Version>>> items_saved_;
