@@ -18,7 +18,8 @@ constexpr float kLostMark = 2;
 
 bool RowsExpire(Observer& observer, const TrainOptions& options) {
   return std::ranges::any_of(observer.tables(options.timeout), [&](const TableInfo& info) {
-    return info.table.name == options.RowTable() && (info.options.expire_after > 0 || info.options.max_rows > 0);
+    return info.table.name == options.RowTable() &&
+           (info.options.expire_after > 0 || info.options.max_rows > 0);
   });
 }
 

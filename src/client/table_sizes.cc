@@ -65,8 +65,8 @@ std::vector<ListedTable> ListTablesWithSizes(Operator& job, Duration timeout) {
   }
   std::vector<ListedTable> tables;
   for (const auto& [id, spec] : catalog) {
-    tables.push_back(
-        {spec, spec.dim() > 0 ? sums[id].rows : spec.size(), sums[id].bytes, sums[id].most_rows, sums[id].evicted});
+    tables.push_back({spec, spec.dim() > 0 ? sums[id].rows : spec.size(), sums[id].bytes,
+                      sums[id].most_rows, sums[id].evicted});
   }
   std::ranges::sort(tables, {}, [](const ListedTable& table) { return table.spec.name(); });
   return tables;

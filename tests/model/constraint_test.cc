@@ -80,8 +80,9 @@ TEST(Constraint, HoldsForUpdatesAndAssignmentsThoughRowsAreRoundedTo16Bits) {
 }
 
 TEST(Constraint, ADenseTableHasTheSameRowsOnAnyShardsThoughTheyCrossPages) {
-  for (const auto& spec : {Matrix(7, 100'003, pb::Optimizer::ADAM), Matrix(2, 3, pb::Optimizer::SGD),
-                           Matrix(30, 7, pb::Optimizer::SHAMPOO)}) {
+  for (const auto& spec :
+       {Matrix(7, 100'003, pb::Optimizer::ADAM), Matrix(2, 3, pb::Optimizer::SGD),
+        Matrix(30, 7, pb::Optimizer::SHAMPOO)}) {
     std::mt19937_64 random(1);
     const size_t columns = spec.shape(1);
     std::array models = {ShardedModel(1, {spec}), ShardedModel(3, {spec})};

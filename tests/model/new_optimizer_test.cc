@@ -3,10 +3,6 @@
 namespace paceline {
 namespace {
 
-pb::TableSpec With(pb::TableSpec spec, pb::Optimizer::Kind kind) {
-  return Trained(std::move(spec), kind);
-}
-
 void Train(ShardedModel& model, const pb::TableSpec& spec, const Keys& keys, int clock) {
   std::mt19937_64 random(clock);
   model.Push({{&spec, keys, RandomFloats(spec.size() + keys.size() * spec.dim(), random)}});
@@ -19,23 +15,24 @@ void Replace(ShardedModel& model, const pb::TableSpec& spec, bool resets_state) 
 }
 
 TEST(NewOptimizer, WithAResetTrainsAsANewTableFromTheSameWeights) {
-  using enum pb::Optimizer::Kind;
+  using Kind = pb::Optimizer;
   auto rows = SparseSpec("t", 3);
   rows.set_expire_after(50);
   rows.set_average(0.9);
   for (const pb::TableSpec& shape : {rows, SparseSpec("t", 3), DenseSpec("t", 20)}) {
     const Keys keys = KeysBelow(shape.dim() > 0 ? 3000 : 0);
-    auto spec = With(shape, SGD);
+    auto spec = Trained(shape, Kind::SGD);
     ShardedModel model(2, {spec});
     int clock = 0;
     Train(model, spec, keys, ++clock);
-    for (const auto kind : {ADAM, ROW_WISE_ADAGRAD, RMSPROP, RMSPROP, WHITENED_ADAGRAD, SGD}) {
-      if (kind == WHITENED_ADAGRAD && shape.dim() == 0) continue;
+    for (const auto kind : {Kind::ADAM, Kind::ROW_WISE_ADAGRAD, Kind::RMSPROP, Kind::RMSPROP,
+                            Kind::WHITENED_ADAGRAD, Kind::SGD}) {
+      if (kind == Kind::WHITENED_ADAGRAD && shape.dim() == 0) continue;
       const Floats weights = model.Read(spec, keys);
-      spec = With(shape, kind);
+      spec = Trained(shape, kind);
       Replace(model, spec, /*resets_state=*/true);
       ASSERT_TRUE(model.Read(spec, keys) == weights);
-      if (kind == RMSPROP) model.Load(model.Freeze());
+      if (kind == Kind::RMSPROP) model.Load(model.Freeze());
       ShardedModel fresh(2, {spec});
       fresh.Upload(SplitUpload(std::vector<TableRows>{{&spec, keys, weights}}, 2));
       for (const int end = clock + 3; clock < end;) {
@@ -48,7 +45,7 @@ TEST(NewOptimizer, WithAResetTrainsAsANewTableFromTheSameWeights) {
 }
 
 TEST(NewOptimizer, KeepsTheStateThoughWeightDecayWidensTheRows) {
-  auto spec = With(SparseSpec("t", 3), pb::Optimizer::ADAGRAD);
+  auto spec = Trained(SparseSpec("t", 3), pb::Optimizer::ADAGRAD);
   spec.set_max_rows(1000);
   const Keys keys = KeysBelow(100);
   ShardedModel model(1, {spec});
@@ -65,8 +62,8 @@ TEST(NewOptimizer, KeepsTheStateThoughWeightDecayWidensTheRows) {
 TEST(NewOptimizer, LeavesRowsTheirAgesAndSnapshotsAndImagesAsTheyWere) {
   auto rows = SparseSpec("t", 3);
   rows.set_expire_after(5);
-  const auto before = With(rows, pb::Optimizer::SGD);
-  const auto after = With(rows, pb::Optimizer::ADAM);
+  const auto before = Trained(rows, pb::Optimizer::SGD);
+  const auto after = Trained(rows, pb::Optimizer::ADAM);
   ShardedModel model(1, {before});
   const Keys keys = {1, 2, 3};
   const Floats initial = model.Read(before, keys);

@@ -83,7 +83,8 @@ uint16_t LayoutMarkOf(const pb::TableSpec& spec);
 // A follower's copy has a table's blocks, but not its optimizer.
 inline bool TurnsBlocks(const pb::TableSpec& spec) {
   const pb::Optimizer::Kind kind = spec.optimizer().kind();
-  return spec.has_blocks() && !spec.blocks().whole_rows() && (kind == pb::Optimizer::SHAMPOO || kind == pb::Optimizer::KL_SHAMPOO);
+  return spec.has_blocks() && !spec.blocks().whole_rows() &&
+         (kind == pb::Optimizer::SHAMPOO || kind == pb::Optimizer::KL_SHAMPOO);
 }
 
 // Gives a table the blocks that its optimizer or its `max_norm` needs, if any.

@@ -1,6 +1,6 @@
-// A table's `clamp` and `max_norm`. Every write of weights ends with them, with the same bits on any
-// CPU. They leave a row alone that they have made, so restores and copies change nothing.
-// See journal/constraints.md.
+// A table's `clamp` and `max_norm`. Every write of weights ends with them, with the same bits on
+// any CPU. They leave a row alone that they have made, so restores and copies change nothing. See
+// journal/constraints.md.
 #pragma once
 
 #include <cstdint>

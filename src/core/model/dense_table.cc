@@ -32,7 +32,8 @@ class DenseTable::Pinned final : public PinnedTable {
 
 DenseTable::DenseTable(const pb::TableSpec& spec, ShardIndex shard, const Parallel& parallel)
     : StoredTable(spec), shard_(shard), stripe_(StripeOf(spec, shard)) {
-  std::vector<Page>& weights = planes_.emplace_back((stripe_.size() + kPartFloats - 1) / kPartFloats);
+  std::vector<Page>& weights =
+      planes_.emplace_back((stripe_.size() + kPartFloats - 1) / kPartFloats);
   const Initializer initializer(spec);
   ShareWork(parallel, stripe_.size() * sizeof(float), weights.size(), [&](size_t page) {
     const uint32_t first = stripe_.begin + page * kPartFloats;
@@ -73,7 +74,8 @@ void DenseTable::ForEachRunOutside(const Write& write) const {
   for (size_t at = 0; at < stripe_.size(); at += most) {
     const std::span<float> run = room.As<float>().first(std::min(most, stripe_.size() - at));
     for (size_t done = 0; done < run.size();) {
-      const auto held = planes_[0][(at + done) / kPartFloats].floats().subspan((at + done) % kPartFloats);
+      const auto held =
+          planes_[0][(at + done) / kPartFloats].floats().subspan((at + done) % kPartFloats);
       const size_t count = std::min(held.size(), run.size() - done);
       std::copy_n(held.begin(), count, &run[done]);
       done += count;

@@ -90,9 +90,9 @@ class StoredTable : public TableReader {
   const pb::TableSpec& spec() const { return spec_; }
   // Rows must keep their layout and their expiry.
   void set_spec(const pb::TableSpec& spec) {
- spec_ = spec;
- constraint_ = Constraint(spec);
- }
+    spec_ = spec;
+    constraint_ = Constraint(spec);
+  }
   const Constraint& constraint() const { return constraint_; }
   TableId id() const { return id_; }
   uint64_t progress() const { return progress_; }

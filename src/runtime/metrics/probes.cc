@@ -84,7 +84,8 @@ Health ProbeReplica(const pb::ReplicaBeat& report, Metrics& metrics) {
   const pb::ReplicaTotals& totals = report.totals();
   metrics.Gauge("applied_version", "The version that it has applied", report.applied_version());
   metrics.Gauge("rows", "Rows in its sparse tables", totals.rows());
-  metrics.Counter("evicted_rows", "Rows that its shard gave up to make room", totals.evicted_rows());
+  metrics.Counter("evicted_rows", "Rows that its shard gave up to make room",
+                  totals.evicted_rows());
   metrics.Gauge("table_bytes", "Memory in its tables", totals.table_bytes());
   metrics.Gauge("table_limit_bytes", "What its memory and disk allow its tables",
                 LimitOf(totals.capacity()));

@@ -362,7 +362,10 @@ def amid_loop(model, optimizer):
 
 MISUSES = {
     "no name": (lambda _, it: it.editing(), r"editing\(name\)"),
-    "repeatable": (lambda _, it: it.editing("a", repeatable=True), r"repeatable=.*editing\(name"),
+    "repeatable": (
+        lambda _, it: it.editing("a", repeatable=True),
+        r"repeatable=.*clamp= or max_norm=",
+    ),
     "no text": (lambda *made: edit(*made, 7), "an edit's name"),
     "one name twice": (twice, "its own name"),
     "a change before it": (after_own_change, r"refresh\(\)"),

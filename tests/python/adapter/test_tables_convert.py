@@ -121,7 +121,7 @@ def test_unfreezing_needs_the_same_acceptance(worker):
 
 def test_what_cannot_be_converted_is_refused(worker):
     with pytest.raises(ValueError, match="renorm"):
-        pt.convert(small(max_norm=1))
+        pt.convert(small(max_norm=1, norm_type=1))
     with pytest.raises(ValueError, match="not among the model's embeddings"):
         pt.convert(small(), exclude=["1"])
     with pytest.raises(ValueError, match="weights of its own"):

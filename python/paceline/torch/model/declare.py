@@ -27,7 +27,13 @@ class Declarer:
     def __init__(self, inventory: Inventory) -> None:
         self.inventory, self._sparse = inventory, inventory.sparse()
 
-    def declare(self, worker: paceline.Worker, rule_of: RuleOf, options: Mapping[str, Any]) -> None:
+    def declare(
+        self,
+        worker: paceline.Worker,
+        rule_of: RuleOf,
+        options: Mapping[str, Any],
+        by_table: Mapping[str, Mapping[str, Any]],
+    ) -> None:
         inventory, stored = self.inventory, worker.tables()
 
         def dense(name: str, tensor: Tensor, **own: Any) -> None:
@@ -36,7 +42,7 @@ class Declarer:
 
         for name, parameter in inventory.parameters.items():
             if rule := rule_of(name, parameter, stored.get(name)):
-                dense(name, parameter, optimizer=rule, **options)
+                dense(name, parameter, optimizer=rule, **options, **by_table.get(name, {}))
         for name, slot in inventory.buffers.items():
             is_mean = inventory.merges[name] != "sum"
             dense(name, slot.get(), optimizer=paceline.Mean() if is_mean else None)
@@ -49,7 +55,7 @@ class Declarer:
                     optimizer=rule,
                     init=stored[name].init if name in stored else self._init_of(name),
                     values=None if name in stored else self._own_rows(name),
-                    **{**options, **conversion.options},
+                    **{**options, **conversion.options, **by_table.get(name, {})},
                 )
 
     def starting_rows(

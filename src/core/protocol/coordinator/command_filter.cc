@@ -16,7 +16,7 @@ constexpr size_t kMaxTextBytes = 2048;
 bool WorkersMaySend(const pb::Command& command) {
   return command.has_barrier() || command.has_declare() || command.has_join_pass() ||
          command.has_stop() || command.has_load() || command.has_assign() || command.has_pin() ||
- command.alter().has_declared();
+         command.alter().has_declared();
 }
 
 size_t TextBytesOf(const pb::Command& command) {
@@ -24,9 +24,10 @@ size_t TextBytesOf(const pb::Command& command) {
          command.set_rate().table().size() + command.declare().name().size() +
          command.load().spec().name().size() + command.join_pass().name().size() +
          command.join_pass().fingerprint().size() + command.drop().size() +
-         command.alter().name().size() + command.alter().declared().name().size() + command.retire().pass().size() +
-         command.retire().file().size() + command.admit().pass().size() +
-         command.admit().file().size() + command.stop().name().size();
+         command.alter().name().size() + command.alter().declared().name().size() +
+         command.retire().pass().size() + command.retire().file().size() +
+         command.admit().pass().size() + command.admit().file().size() +
+         command.stop().name().size();
 }
 
 pb::Outcome OutcomeOf(std::string error) {

@@ -186,9 +186,9 @@ bool Ledger::ChangeTables(const pb::Command& command, pb::Outcome& outcome, Roun
     case pb::Command::kAlter:
       Alter(command.alter(), effect);
       if (!effect.altered) return false;
-      note("table", fmt::format("changed {} to ({}){}", command.alter().name(),
-                                Describe(*effect.altered),
-                                effect.resets_state ? ", and reset its optimizer's state" : ""));
+      note("table",
+           fmt::format("changed {} to ({}){}", command.alter().name(), Describe(*effect.altered),
+                       effect.resets_state ? ", and reset its optimizer's state" : ""));
       return false;
     case pb::Command::kRestore:
       Restore(command.restore(), outcome, effect);

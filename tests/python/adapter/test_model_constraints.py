@@ -1,0 +1,85 @@
+"""Constraints and new optimizers, as a PyTorch script names them."""
+
+import copy
+
+import pytest
+import torch
+from tables_support import EDITS, IDS, sgd, tower, train
+from torch import nn
+from torch.testing import assert_close
+
+import paceline
+import paceline.torch as pt
+
+
+@pytest.mark.parametrize("kind", [nn.Embedding, nn.EmbeddingBag])
+def test_they_train_as_an_embeddings_max_norm_and_edits_after_each_step_do(worker, kind):
+    torch.manual_seed(0)
+    theirs, ids = nn.Sequential(kind(4, 3, max_norm=0.8), nn.Linear(3, 2)), IDS.view(2, 2)
+    ours = pt.convert(copy.deepcopy(theirs))
+    limits = {"clamp": {"1.bias": (0, None)}, "max_norm": {"1.weight": 0.3}}
+    optimizer, plain = pt.Optimizer(sgd(ours, 2), ours, worker, **limits, **EDITS), sgd(theirs, 2)
+
+    @torch.no_grad()
+    def edit(*_):
+        theirs[1].bias.clamp_(min=0)
+        theirs[1].weight.renorm_(2, 0, 0.3)
+
+    edit()
+    plain.register_step_post_hook(edit)
+    assert_close(ours(ids), theirs(ids))
+    train(ours, optimizer, 5, ids)
+    train(theirs, plain, 5, ids)
+    assert_close(ours(ids), theirs(ids))
+
+
+def test_a_frozen_parameter_is_what_the_job_has_made_of_it(worker):
+    model = tower()
+    model[1].bias.requires_grad_(False).fill_(5)
+    pt.convert(model)
+    train(model, pt.Optimizer(sgd(model), model, worker, clamp={"1.bias": (-1, 1)}, **EDITS))
+    assert model[1].bias == 1
+
+
+def test_what_names_no_parameter_or_two_norms_is_refused(worker):
+    model = pt.convert(tower())
+    for clamp in ({"bias": (0, 1)}, (0, 1)):
+        with pytest.raises(ValueError, match=r"names of some of .*1\.bias"):
+            pt.Optimizer(sgd(model), model, worker, clamp=clamp)
+    assert not worker.tables()
+    with pytest.raises(ValueError, match="one max_norm"):
+        pt.convert(nn.Embedding(4, 2, max_norm=1), max_norm=2)
+    model = pt.convert(nn.Sequential(nn.Embedding(4, 2, max_norm=1)))
+    assert pt.convert(model, exclude=["0"])[0].max_norm == 1
+
+
+def test_an_experiment_goes_on_from_the_jobs_weights_with_its_own_optimizer(job):
+    torch.manual_seed(0)
+    theirs, ids = tower(), torch.arange(4)
+    first = copy.deepcopy(theirs)
+
+    def launch(run, make, **options):
+        with paceline.connect(job) as worker:
+            model = pt.convert(copy.deepcopy(first), sparse_updates=True)
+            wrapped = pt.Optimizer(make(model), model, worker, run=run, resume=False, **options)
+            train(model, wrapped, ids=ids)
+            return model(ids).detach()
+
+    def adam(beta2):
+        return lambda model: torch.optim.Adam(model.parameters(), 0.1, (0.9, beta2))
+
+    train(theirs, plain := adam(0.999)(theirs), ids=ids)
+    launch("base", adam(0.999))
+    with pytest.raises(ValueError, match='replace_optimizer="keep_state"'):
+        launch("untold", adam(0.5))
+    plain.param_groups[0]["betas"] = 0.9, 0.5
+    train(theirs, plain, ids=ids)
+    assert_close(launch("kept", adam(0.5), replace_optimizer="keep_state"), theirs(ids))
+
+    def adagrad(model):
+        return torch.optim.Adagrad(model.parameters(), 0.3)
+
+    plain = adagrad(theirs)
+    for run in ("reset", "again"):
+        train(theirs, plain, ids=ids)
+        assert_close(launch(run, adagrad, replace_optimizer="reset_state"), theirs(ids))

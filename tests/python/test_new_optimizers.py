@@ -1,0 +1,119 @@
+"""A table gets another optimizer, and keeps its weights."""
+
+import numpy as np
+import pytest
+import torch
+from numpy.testing import assert_allclose, assert_array_equal
+from torch_support import lockstep_job, lone_worker  # noqa: F401
+
+import paceline
+
+KEYS = np.arange(4)
+
+
+class Pair:
+    """A sparse and a dense table, beside the same weights in PyTorch."""
+
+    def __init__(self, worker):
+        self.worker, self.random = worker, np.random.default_rng(0)
+        self.weights = torch.zeros(4, 3, requires_grad=True)
+
+    def declare(self, optimizer, **options):
+        self.worker.sparse("rows", 3, optimizer=optimizer, **options)
+        self.worker.dense("tower", 12, optimizer=optimizer, **options)
+
+    def train(self, theirs):
+        for _ in range(3):
+            gradient = self.random.normal(size=(4, 3)).astype(np.float32)
+            self.worker.begin().push({"rows": (KEYS, gradient), "tower": gradient}).wait(60)
+            self.weights.grad = torch.from_numpy(gradient)
+            theirs.step()
+        read = paceline.observe(self.worker.job).read({"rows": KEYS, "tower": None})
+        for name in ("rows", "tower"):
+            assert_allclose(read[name].ravel(), self.weights.detach().ravel(), atol=1e-5)
+
+
+def test_an_operator_changes_an_option_or_the_formula_as_pytorch_would(job, worker):
+    pair = Pair(worker)
+    pair.declare(paceline.Adam(0.1))
+    pair.train(adam := torch.optim.Adam([pair.weights], 0.1))
+    for name in ("rows", "tower"):
+        paceline.set_table(name, job, beta2=0.5)
+    adam.param_groups[0]["betas"] = 0.9, 0.5
+    pair.train(adam)
+    with pytest.raises(ValueError, match="replace_optimizer"):
+        pair.declare(paceline.Adam(0.1))
+
+    with pytest.raises(ValueError, match="reset_state=True"):
+        paceline.set_table("rows", job, optimizer=paceline.Adagrad(0.3))
+    for name in ("rows", "tower"):
+        paceline.set_table(name, job, optimizer=paceline.Adagrad(0.3), reset_state=True)
+    pair.declare(paceline.Adagrad(0.3))
+    pair.train(torch.optim.Adagrad([pair.weights], 0.3))
+
+
+def test_a_declaration_replaces_it_once_however_often_it_is_repeated(worker):
+    pair = Pair(worker)
+    pair.declare(paceline.Adagrad(0.1), replace_optimizer="reset_state")
+    pair.train(torch.optim.Adagrad([pair.weights], 0.1))
+    with pytest.raises(ValueError, match="cannot use the old one's state"):
+        pair.declare(paceline.Adam(0.2), replace_optimizer="keep_state")
+    adam = torch.optim.Adam([pair.weights], 0.2)
+    for _ in range(2):
+        pair.declare(paceline.Adam(0.2), replace_optimizer="reset_state")
+        pair.train(adam)
+
+
+def test_a_series_and_a_rollback_have_the_optimizer_of_their_time(job, worker, tmp_path):
+    worker.sparse("rows", 3, optimizer=paceline.Adagrad(0.1))
+
+    def train():
+        with paceline.connect(job) as trainer:
+            trainer.begin().push({"rows": (KEYS, np.ones((4, 3)))}).wait(60)
+        return paceline.observe(job).read({"rows": KEYS})["rows"]
+
+    worker.close()
+    after = []
+    for optimizer in (paceline.Adam(0.1), paceline.RowWiseAdagrad(0.1), None):
+        train()
+        paceline.checkpoint(tmp_path / "series", job, keep=3)
+        after.append(train())
+        if optimizer:
+            paceline.set_table("rows", job, optimizer=optimizer, reset_state=True)
+    for saved, expected in zip(sorted(tmp_path.glob("series/checkpoint-*")), after, strict=True):
+        paceline.restore(saved, job, replace=True)
+        assert_array_equal(train(), expected)
+
+
+def test_what_would_lose_the_weights_or_their_meaning_is_refused(job, worker):
+    worker.sparse("counts", 1)
+    worker.dense("tower", 4, shape=(2, 2), optimizer=paceline.Adam())
+    before = worker.tables()
+    for name, options, cause in [
+        ("counts", {"optimizer": paceline.SGD()}, "takes pushes as gradients"),
+        ("tower", {"optimizer": paceline.FTRL()}, "would be lost"),
+        ("tower", {"optimizer": paceline.Shampoo()}, "dealt to the shards anew"),
+        ("tower", {"beta2": 1}, "below 1"),
+        ("tower", {"l1": 1}, "Adam has no option 'l1'"),
+        ("tower", {"lr": 1}, "paceline lr"),
+    ]:
+        with pytest.raises(ValueError, match=cause):
+            paceline.set_table(name, job, reset_state=True, **options)
+    assert worker.tables() == before
+
+
+def test_state_that_finds_no_room_is_refused(up):
+    cluster = up(shards=1, replicas=1, spares=0, durability="memory")
+    cluster.run("down")
+    file = cluster.job / "job.toml"
+    file.write_text(file.read_text().replace("memory_mb = 0", "memory_mb = 64"))
+    cluster.run("up")
+    with cluster.connect("worker") as worker:
+        worker.sparse("rows", 250, optimizer=paceline.SGD())
+        for ids in np.arange(16_000).reshape(8, -1):
+            worker.begin().push({"rows": (ids, np.ones((2000, 250)))}).wait(60)
+        larger = paceline.Adam(amsgrad=True)
+        with pytest.raises(ValueError, match="the new optimizer for table 'rows' needs"):
+            paceline.set_table("rows", cluster.job, optimizer=larger)
+        with pytest.raises(ValueError, match="the new optimizer for table 'rows' needs"):
+            worker.sparse("rows", 250, optimizer=larger, replace_optimizer="reset_state")
