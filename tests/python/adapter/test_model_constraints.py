@@ -66,7 +66,7 @@ def test_an_experiment_goes_on_from_the_jobs_weights_with_its_own_optimizer(job)
             return model(ids).detach()
 
     def adam(beta2):
-        return lambda model: torch.optim.Adam(model.parameters(), 0.1, (0.9, beta2))
+        return lambda model: torch.optim.Adam(model.parameters(), 0.1, (0.9, beta2), 1e-14)
 
     train(theirs, plain := adam(0.999)(theirs), ids=ids)
     launch("base", adam(0.999))
