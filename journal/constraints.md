@@ -43,4 +43,13 @@ An average of weights that are inside is inside too, to rounding. After `table s
 
 ## Cost
 
-FIGURES
+The replica's CPU time for a step of rows of width 64 under `RowWiseAdagrad`, in ms, from `benchmarks/table_changes.py`. It is one run on a 32-core AMD EPYC VM at a load of 70.
+
+| Table | Rows in a step | None | `clamp` | `max_norm` | `max_norm` in 16 bits |
+|---|---|---|---|---|---|
+| Sparse | 20,000 | 9.4 | 9.0 | 10.7 | 13.4 |
+| Sparse | 200,000 | 82 | 86 | 94 | 126 |
+| Dense | 20,000 | 5.2 | 6.6 | 7.5 | |
+| Dense | 200,000 | 50 | 64 | 72 | |
+
+A dense table takes a second pass, on one thread, because its rows cross pages. Giving a trained table a `max_norm` that changed every row took 27 ms at 200,000 rows, and 279 ms at 2 million.

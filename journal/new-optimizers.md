@@ -36,4 +36,10 @@ Replicas hold different expired rows, so the digest takes the keys, whether or n
 
 ## Cost
 
-FIGURES
+The replica's CPU time in ms, from `benchmarks/table_changes.py`, for rows of width 64. It is one run on a 32-core AMD EPYC VM at a load of 70. Rounds wait for each of these.
+
+| Change | 200,000 rows | 2 million |
+|---|---|---|
+| From `RowWiseAdagrad` to Adam | 62 | 504 |
+| Adam's beta2 | 2.0 | 2.3 |
+| Erasing a tenth of the ids | 12 | 101 |

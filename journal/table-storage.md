@@ -99,3 +99,9 @@ went from 22 to 41 ms (one run each). The sum's page faults come from `BlockPool
 
 The target shard's checks, sums, updates and reads add up to about half a core. At width 1 an update takes 44 ns a
 row, since it pays for several calls on each row.
+
+## A dropped table's memory
+
+A server that dropped a table of 1 GB kept all of it. Its pages went to the pool of idle buffers, which gives back a surplus only when another large buffer is freed, and always keeps 512 MB.
+Our first fix released them from that same path, and changed nothing: small steps never use the pool. Now a table tells the pool of its size when it goes, and the server's
+main thread gives that much back five seconds later. The wait lets a rollback reuse the pages.
