@@ -79,6 +79,10 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A ledger that forgets](bounded-ledger.md)
 - [A shard that fills up](capacity.md)
 - [Admitting rows by count](admission.md)
+- [A table with a size](max-rows.md)
+- [Rows stored in 16 bits](packed-rows.md)
+- [Constraints on the servers](constraints.md)
+- [Another optimizer for a trained table, and erasing ids](new-optimizers.md)
 - [Checkpoints, restores and running without a log](checkpoints.md)
 - [Rolling back, and dropping tables](rollback.md)
 - [Increments, and checkpoints that share rows](increments.md)

@@ -40,6 +40,7 @@ The fields of --json:
   workers          name, rank, clock, state (live, parked, dead or left), waited_for, cut_from,
                    kept_out, step_seconds and totals
   nodes            name, role, shard, leader, state, address, http, zone, data_dir, version and pid
+  evicted_rows     Rows that have gone to make room, as for max_rows
   settings, tables, passes
                    A table has its lr, any pending change, and last_lr with the workers' schedules
   unlisted_workers, unlisted_passes
