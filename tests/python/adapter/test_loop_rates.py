@@ -231,7 +231,7 @@ def test_a_thawed_group_with_its_own_options_is_told_how_to_go_on(job, option):
             model["head"].sum().backward()
             optimizer.step()
         head = model["head"].item()
-        with pytest.raises(paceline.InvalidArgument, match=r"table drop` on \['body'\]"):
+        with pytest.raises(paceline.InvalidArgument, match=r"for \['body'\], give .* replace_opt"):
             optimizer.add_param_group({"params": [model["body"]], **option})
     command(job, "table", "drop", "body")
     (model, adamw), (plain, theirs) = made(), made()
