@@ -2,6 +2,7 @@
 
 from paceline.torch import old_pickles
 from paceline.torch.loop.optimizer import Optimizer
+from paceline.torch.loop.torchrec import optimizers_in_backward
 from paceline.torch.serving.exports import load
 from paceline.torch.serving.following import Follower, follow
 from paceline.torch.serving.scoring import Scorer, attach
@@ -27,4 +28,5 @@ __all__ = [
     "convert",
     "follow",
     "load",
+    "optimizers_in_backward",
 ]

@@ -8,6 +8,7 @@ import pytest
 import torch
 from tables_support import EDITS, IDS, assert_alike, sgd, train, wrap
 from torch import nn
+from torch.distributed.optim import _apply_optimizer_in_backward
 from torch.nn import functional
 from torch.testing import assert_close
 
@@ -299,11 +300,16 @@ def test_a_gradient_hook_that_comes_later_is_refused_too(worker):
         model[0].weight.register_hook(print)
 
 
-def test_an_optimizer_in_backward_is_refused():
-    model = nn.Embedding(10, 3, device="meta")
-    model.weight._in_backward_optimizers = [sgd(model)]  # As apply_optimizer_in_backward leaves.
-    with pytest.raises(ValueError, match="optimizer=paceline"):
-        pt.convert(model)
+def test_an_optimizer_in_backward_must_be_given_to_the_servers(worker):
+    model = nn.Embedding.from_pretrained(torch.ones(10, 3), freeze=False)
+    _apply_optimizer_in_backward(torch.optim.SGD, model.parameters(), {"lr": 0.25})
+    with pytest.raises(ValueError, match="optimizers_in_backward"):
+        pt.Optimizer(sgd(pt.convert(model)), model, worker)
+    optimizer = pt.Optimizer(pt.optimizers_in_backward(model), model, worker)
+    for ids in optimizer.steps([torch.tensor([1])]):
+        model(ids).sum().backward()
+        optimizer.step()
+    assert model(torch.tensor([0, 1]))[:, 0].tolist() == [1, 0.75]
 
 
 def test_float64_is_refused(worker):

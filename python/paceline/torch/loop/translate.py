@@ -15,10 +15,12 @@ from paceline._options import (
     KLShampoo,
     Optimizer,
     RMSprop,
+    RowWiseAdagrad,
     Shampoo,
     SparseAdam,
 )
 from paceline.torch import shampoo
+from paceline.torch.loop.torchrec import ROW_WISE_ADAGRAD, whole_name
 
 Group = Mapping[str, Any]
 
@@ -33,7 +35,10 @@ _RULES: dict[type, Any] = {
     shampoo.Shampoo: Shampoo,
     shampoo.KLShampoo: KLShampoo,
 }
-_OPTIONS = {rule: {each.name for each in fields(rule)} - {"clip"} for rule in _RULES.values()}
+_OPTIONS = {
+    rule: {each.name for each in fields(rule)} - {"clip"}
+    for rule in (*_RULES.values(), RowWiseAdagrad)
+}
 _OPTIONS[SparseAdam].remove("weight_decay")
 _WithBetas = Adam | SparseAdam | Shampoo
 _ACCUMULATOR = "initial_accumulator_value"
@@ -42,20 +47,21 @@ _ACCUMULATOR = "initial_accumulator_value"
 def translate(optimizer: torch.optim.Optimizer, group: Group, extras: Group) -> Optimizer:
     """The group's formula as it is now. `extras` are the options that PyTorch lacks."""
     kind = type(optimizer)
-    if kind not in _RULES:
-        known = ", ".join(each.__name__ for each in _RULES)
+    rule: Any = RowWiseAdagrad if whole_name(kind) == ROW_WISE_ADAGRAD else _RULES.get(kind)
+    if rule is None:
+        known = [*(each.__name__ for each in _RULES), "TorchRec's RowWiseAdagrad"]
+        name = whole_name(kind) if kind.__name__ in known else kind.__name__
         raise InvalidArgument(
-            f"the servers run {known}, but not {kind.__name__}, and in a worker it would see only "
-            "that worker's gradient. Give its parameters to one of those, such as AdamW. For "
+            f"the servers run {', '.join(known)}, but not {name}, and in a worker it would see "
+            "only that worker's gradient. Give its parameters to one of those, such as AdamW. For "
             "several, write Optimizer([first, second], model, worker)"
         )
     if group.get("differentiable"):
         raise InvalidArgument("the servers' optimizers have no option differentiable")
-    rule: Any = (
-        AdamW if kind is torch.optim.Adam and group.get("decoupled_weight_decay") else _RULES[kind]
-    )
+    if kind is torch.optim.Adam and group.get("decoupled_weight_decay"):
+        rule = AdamW
     options = {name: _plain(group[name]) for name in _OPTIONS[rule] if name in group}
-    if kind is torch.optim.Adagrad:  # It takes a group's own value, and never looks at it.
+    if issubclass(rule, Adagrad):  # It takes a group's own value, and never looks at it.
         options[_ACCUMULATOR] = float(optimizer.defaults[_ACCUMULATOR])
     translated: Optimizer = rule(**{**options, **extras})
     return translated

@@ -9,15 +9,19 @@ import torch
 from torch.optim.optimizer import _global_optimizer_pre_hooks
 
 from paceline._errors import Error, InvalidArgument
+from paceline.torch.loop.torchrec import is_wrapper, stop_steps_in_backward, with_parts
 
 _in_wrappers_step = ContextVar("in_wrappers_step", default=False)
 
 
-def listed(optimizer: Any) -> list[torch.optim.Optimizer]:
-    inner = list(optimizer) if isinstance(optimizer, Iterable) else [optimizer]
+def listed(optimizer: Any) -> tuple[list[torch.optim.Optimizer], list[torch.optim.Optimizer]]:
+    """Those that do the work, and TorchRec's wrappers of them. A scheduler may be of any."""
+    given = optimizer if isinstance(optimizer, Iterable) else [optimizer]
+    every = [each for outer in given for each in with_parts(outer)]
+    inner = [each for each in every if not is_wrapper(each)]
     if not inner or not all(isinstance(each, torch.optim.Optimizer) for each in inner):
         raise InvalidArgument("Optimizer wraps one optimizer of torch.optim, or a list of them")
-    return inner
+    return inner, list(filter(is_wrapper, every))
 
 
 def _refuse(*_: object) -> None:
@@ -26,6 +30,7 @@ def _refuse(*_: object) -> None:
 
 
 def take_over(inner: torch.optim.Optimizer) -> None:
+    stop_steps_in_backward(inner)
     inner.register_step_pre_hook(_refuse)
     vars(inner)["_opt_called"] = True  # Schedulers warn without it.
 
