@@ -38,6 +38,8 @@ They ran in turn on a machine that was loaded about three times over, which slow
 | 512, two runs | 31, 27 | 51, 45 |
 | 5,120, three runs | 247, 261, 199 | 238, 265, 232 |
 
+On the adapter of 0.10.0 and against TorchRec 1.3, with two runs each in turn, a step took 45 and 60 ms against 31 and 33 at 512, and 226 and 267 against 215 and 258 at 5,120.
+
 So the gap is about closed for large batches, and not for small ones. Before the change, the worker's thread took 45 to 49 ms of CPU at 512, and now 32 to 37,
 but the machine was busier then. What remains is Python for each table, since the unsharded collection calls its 26 modules one by one, and the wait for the tower.
 Several workers were not timed.
