@@ -79,7 +79,7 @@ def test_a_new_rate_is_refused_and_the_operators_scales_the_schedule(job, make, 
 
 def test_another_clip_norm_is_refused(job):
     launch(job, linear, dies_at=1)
-    with pytest.raises(paceline.InvalidArgument, match="began with clip_norm None"):
+    with pytest.raises(paceline.InvalidArgument, match="began with clip_norm 'default'"):
         launch(job, linear, clip_norm=1)
 
 
