@@ -237,7 +237,9 @@ def test_a_thawed_group_with_its_own_options_is_told_how_to_go_on(job, option):
     adamw.add_param_group({"params": [model["body"]], **option})
     theirs.add_param_group({"params": [plain["body"]], **option})
     with paceline.connect(job, "w") as worker:
-        optimizer = pt.Optimizer(adamw, model, worker, run="thawed", replace_optimizer="reset_state")
+        optimizer = pt.Optimizer(
+            adamw, model, worker, run="thawed", replace_optimizer="reset_state"
+        )
         body = train_body(model, optimizer, optimizer.steps(range(3)))
         assert model["head"].item() == head
     assert body == pytest.approx(train_body(plain, theirs, range(3)), abs=1e-5)
