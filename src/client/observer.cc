@@ -95,8 +95,9 @@ void Snapshot::State::Tell(bool release, uint64_t base) const {
   Driver& driver = observer->driver;
   pb::Command command = PinCommand(hold, release);
   command.mutable_pin()->set_base(base);
+  command.mutable_pin()->set_follower(rides);
   // A garbage collector may get here in the middle of a step, long after this job has ended.
-  const bool waits = !driver.gave_up() &&
+  const bool waits = !rides && !driver.gave_up() &&
                      driver.With([](const Session& session) { return session.HasCoordinator(); });
   try {
     driver.Run("to release a snapshot", std::move(command),
@@ -129,6 +130,7 @@ std::shared_ptr<Snapshot::State> TakeSnapshot(std::shared_ptr<Observer::State> o
     snapshot->observer->holds[snapshot->hold];
     snapshot->loading = LoadingAt(outcome.pinned(), session);
   });
+  snapshot->rides = request.follower();
   snapshot->version = outcome.pinned();
   snapshot->base_version = outcome.pinned_before();
   return snapshot;

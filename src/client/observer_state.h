@@ -37,6 +37,7 @@ struct Snapshot::State {
   Version version = 0;
   std::set<TableId> loading;  // A rollback makes the job forget which these were.
   // For a follower.
+  bool rides = false;        // Tell returns at once, and the job hears of it in its next round.
   Version base_version = 0;  // Where the request's `base` was.
   uint64_t base_after = 0;   // The hold that rests once this is released.
 };

@@ -83,6 +83,29 @@ class Snapshots : public Story {
   std::optional<Scorer> scorer_;
 };
 
+TEST_F(Snapshots, OfFollowersRideOnTheWorkersRounds) {
+  plan_.step_time = 200ms;
+  Begin();
+  RunFor(2s);
+  const auto follow = [&] {
+    pb::Command command;
+    command.mutable_pin()->set_follower(true);
+    const uint64_t sequence = scorer_->session().Submit(command);
+    Await(
+        "a pin", [&] { return scorer_->session().TakeOutcome(sequence).has_value(); }, 2s);
+  };
+  int rounds_without_steps = 0;
+  for (int i = 0; i < 20; ++i) {
+    const double progress = ledger().progress();
+    follow();
+    rounds_without_steps += ledger().progress() == progress ? 1 : 0;
+  }
+  EXPECT_LE(rounds_without_steps, 2);
+
+  Quiesce();
+  follow();
+}
+
 TEST_F(Snapshots, StayAtTheirVersionsThroughFailovers) {
   Begin();
   const Version acknowledged = version();

@@ -25,6 +25,8 @@ Tracker::Tracker(const std::string& job, const std::vector<std::string>& tables,
 
 // After a wait that was cut short, a driver would not wait to release the snapshots.
 Tracker::~Tracker() {
+  spent_ = nullptr;
+  if (held_) held_->rides = false;
   try {
     if (observer_->driver.gave_up()) observer_->driver.Barrier(DeadlineAfter(1s));
   } catch (const Error&) {

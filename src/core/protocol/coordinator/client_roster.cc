@@ -359,9 +359,12 @@ void ClientRoster::TakeStock(Client& client) {
   const pb::WorkerRecord* record = WorkerOf(client);
   const pb::LedgerState& state = ledger_.state();
   const auto needs_round = [&](const pb::Command& command) { return NeedsRound(client, command); };
-  const bool other_business = !client.death.empty() || DepartureOf(client, worker.member()) ||
-                              JoinOf(client) || ArrivalOf(client) ||
-                              std::ranges::any_of(client.beat.commands(), needs_round);
+  const bool is_urgent = !client.death.empty() || DepartureOf(client, worker.member()) ||
+                         JoinOf(client) || ArrivalOf(client) ||
+                         std::ranges::any_of(client.beat.commands(), [&](const auto& command) {
+                           return !command.pin().follower() && needs_round(command);
+                         });
+  const bool other_business = is_urgent || std::ranges::any_of(client.beat.commands(), needs_round);
   // While its later steps still upload, a commit would not speed it up, and costs the links a
   // delta.
   const bool awaits_commit =
@@ -378,7 +381,8 @@ void ClientRoster::TakeStock(Client& client) {
       .staging = record && worker.staging() ? 1 : 0,
       .held = record && client.wave.held ? 1 : 0,
       .needs_gate = WaitsAtGate(client) && !client.AwaitsWave() ? 1 : 0,
-      .other_business = other_business ? 1 : 0};
+      .other_business = other_business ? 1 : 0,
+      .following = other_business && !is_urgent ? 1 : 0};
   Retally(client, tally);
 }
 
@@ -395,6 +399,7 @@ void ClientRoster::Retally(Client& client, Client::Tally tally) {
   tally_.held += tally.held - client.tally.held;
   tally_.needs_gate += tally.needs_gate - client.tally.needs_gate;
   tally_.other_business += tally.other_business - client.tally.other_business;
+  tally_.following += tally.following - client.tally.following;
   client.tally = tally;
 }
 

@@ -106,6 +106,7 @@ struct Client {
     int held = 0;
     int needs_gate = 0;      // At the gate, and not waiting for a quorum anyway.
     int other_business = 0;  // A join, a leave, a death, an arrival or a command.
+    int following = 0;       // Its only business is with a follower's snapshots.
 
     bool waits() const { return at_gate + awaiting_commit > 0; }
   } tally;

@@ -16,8 +16,13 @@ struct RoundTimes {
 bool RoundIsDue(const Ledger& ledger, const ClientRoster& clients, const Quorum& quorum,
                 const RoundTimes& times);
 
+// Followers ride on the workers' rounds. If none comes, they get one without steps, since each
+// round with steps logs a sum. `since_steps` is the time since the last of those committed.
+bool FollowersNeedRound(const Ledger& ledger, const ClientRoster& clients, Duration pace,
+                        Duration since_steps);
+
 // Everything that the ledger can take next, without the round's identity.
-pb::Manifest DraftManifest(const Ledger& ledger, ClientRoster& clients);
+pb::Manifest DraftManifest(const Ledger& ledger, ClientRoster& clients, bool with_steps);
 
 // The ready steps that the primaries have not been told of.
 pb::Instalment DraftInstalment(ClientRoster& clients);

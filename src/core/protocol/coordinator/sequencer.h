@@ -52,7 +52,7 @@ class Sequencer {
   Version Unapplied() const;
   void SealIfDue();
   void CloseWaveIfDue();
-  void Seal();
+  void Seal(bool with_steps);
   void Complete(pb::Manifest& manifest);
   // False if the round cannot be saved.
   bool Mend(pb::Manifest& manifest, const ManifestTrial::Failure& failure);
