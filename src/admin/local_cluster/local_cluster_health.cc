@@ -36,6 +36,13 @@ void RequireFounder(const Job& job, const pb::Status& status) {
       job.file.parent_path().string()));
 }
 
+bool IsAnyLoading(Operator& connection, const Job& job) {
+  const auto answers = connection.Survey(job.CoordinatorNodes(), kSurveyPatience);
+  return std::ranges::any_of(answers, [](const auto& answer) {
+    return std::ranges::any_of(answer.second.replicas(), &pb::Status::Replica::has_loaded_percent);
+  });
+}
+
 bool CaughtUp(const pb::Status& status, const std::function<bool(const std::string&)>& matters) {
   return std::ranges::all_of(status.replicas(), [&](const pb::Status::Replica& replica) {
     return (replica.reachable() && replica.caught_up()) || !matters(replica.node().name());
@@ -60,7 +67,21 @@ void LocalCluster::WaitUntilUp(const std::vector<const LocalNode*>& started,
     founder_ ? AskToFound(connection, job_) : RequireFounder(job_, status);
     return false;
   };
-  WaitForStatus(connection, "the job to take pushes", timeout, takes_pushes, require_running);
+  // The timeout is for a job that is stuck, and begins again while a replica reads its disk.
+  for (bool is_up = false; !is_up;) {
+    const Time halfway = std::chrono::steady_clock::now() + timeout / 2;
+    bool was_loading = false;
+    try {
+      WaitForStatus(connection, "the job to take pushes", timeout, takes_pushes, [&] {
+        require_running();
+        if (!was_loading && std::chrono::steady_clock::now() >= halfway)
+          was_loading = IsAnyLoading(connection, job_);
+      });
+      is_up = true;
+    } catch (const Unavailable&) {
+      if (!was_loading) throw;
+    }
+  }
 
   // The job could go on without its slowest starters, but the caller expects a fault to be its
   // first.

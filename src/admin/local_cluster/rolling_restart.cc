@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "admin/local_cluster/local_cluster.h"
 #include "admin/process/poll.h"
@@ -50,6 +51,7 @@ void Restart(LocalCluster& cluster, Reporter& reporter, const std::string& name,
   cluster.Stop(name);
   cluster.Start(name);
   Report report;
+  bool was_loading = true;
   const auto is_back = [&] {
     if (!cluster.Pid(name)) {
       throw Error(
@@ -58,10 +60,13 @@ void Restart(LocalCluster& cluster, Reporter& reporter, const std::string& name,
     }
     report = reporter.Take();
     const auto node = std::ranges::find(report.nodes, name, &NodeSpec::name);
+    was_loading = was_loading || node->state == NodeState::kLoading;
     return node->state == NodeState::kOk && report.status.can_commit() &&
            (!old_boot || boot_of(report) != old_boot);
   };
-  if (PollUntil(is_back, timeout)) return;
+  while (std::exchange(was_loading, false)) {
+    if (PollUntil(is_back, timeout)) return;
+  }
   throw Unavailable(fmt::format("{} has not caught up in {:.0f} s. The job says: {}", name,
                                 ToSeconds(timeout), report.status.waiting_for()));
 }

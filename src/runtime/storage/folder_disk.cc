@@ -113,11 +113,29 @@ void FolderDisk::WriteSnapshot(const ShardImage& image) {
   writer.Finish();
 }
 
+uint64_t FolderDisk::StoredBytes() const {
+  std::vector<fs::path> files = log_.SegmentFiles();
+  if (fs::exists(SnapshotFile())) files.push_back(SnapshotFile());
+  uint64_t bytes = 0;
+  for (const fs::path& file : files) bytes += fs::file_size(file);
+  return bytes;
+}
+
+void FolderDisk::ReadLog(const std::function<void(Payload)>& visit) {
+  log_.Recover([&](Payload record) {
+    loaded_bytes_ += SizeOf(record);
+    visit(std::move(record));
+  });
+}
+
 bool FolderDisk::ReadSnapshot(const std::function<void(Payload)>& visit) {
   const fs::path snapshot = SnapshotFile();
   if (!fs::exists(snapshot)) return false;
   PieceReader reader(snapshot);
-  while (std::optional<Payload> piece = reader.Next()) visit(std::move(*piece));
+  while (std::optional<Payload> piece = reader.Next()) {
+    loaded_bytes_ += SizeOf(*piece);
+    visit(*std::move(piece));
+  }
   if (reader.checksum()) return true;
 
   const std::string aside = snapshot.string() + kDamagedSuffix;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -33,6 +34,10 @@ class FolderDisk final : public Disk {
   // It follows the folder through renames.
   std::filesystem::path path() const { return folder_.CurrentPath(); }
   Log::Span segments() const { return log_.span(); }
+  // What ReadSnapshot and ReadLog have to read, about.
+  uint64_t StoredBytes() const;
+  // How much of it they have read. Any thread may ask.
+  uint64_t loaded_bytes() const { return loaded_bytes_; }
 
   void Append(Version version, const Payload& record) override { log_.Append(version, record); }
   void AppendAhead(Version version, const Payload& record) override {
@@ -43,7 +48,7 @@ class FolderDisk final : public Disk {
   std::set<RecordNumber> Erase(const std::set<RecordNumber>& records) override {
     return log_.Erase(records);
   }
-  void ReadLog(const std::function<void(Payload)>& visit) override { log_.Recover(visit); }
+  void ReadLog(const std::function<void(Payload)>& visit) override;
   void ScanLog(Version after, const std::function<bool(Payload)>& visit) override {
     log_.Scan(after, visit);
   }
@@ -56,6 +61,7 @@ class FolderDisk final : public Disk {
   const std::string owner_;
   const File folder_;  // Holds the lock.
   Log log_;
+  std::atomic<uint64_t> loaded_bytes_ = 0;
 };
 
 }  // namespace paceline

@@ -15,6 +15,7 @@ pb::Status::Replica Describe(const ReplicaRoster& roster, const ReplicaRoster::S
   replica.set_cut_from_coordinator(!roster.HearsDirectly(slot));
   replica.set_caught_up(roster.Serving(slot) && !slot.stalls());
   replica.set_disk_hangs(slot.beat.stall() == pb::ReplicaBeat::DISK);
+  if (const auto percent = roster.LoadedPercent(slot)) replica.set_loaded_percent(*percent);
   replica.set_applied_version(slot.beat.applied_version());
   *replica.mutable_totals() = slot.beat.totals();
   return replica;
@@ -126,6 +127,8 @@ void Coordinator::OnNodeMessage(Peer from, Message& message) {
       return OnReplicaBeat(from, std::move(*envelope.mutable_replica_beat()));
     case pb::Envelope::kHello:
       return roster_.OnHello(from, envelope.hello());
+    case pb::Envelope::kLoading:
+      return roster_.OnLoading(from, envelope.loading());
     case pb::Envelope::kRelay:
       return OnRelay(from, std::move(message));
     case pb::Envelope::kFarewell:

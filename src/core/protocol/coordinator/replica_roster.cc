@@ -211,10 +211,29 @@ std::optional<ReplicaRoster::Position> ReplicaRoster::OnBeat(Peer from, pb::Repl
     for (Slot& peer : slots_[at->shard]) peer.limit_is_outdated = true;
   }
   if (beat.promised() >= generation_) slot.limit_is_outdated = false;
+  if (beat.boot() == slot.loading.boot()) slot.loaded_more.reset();
   slot.beat = std::move(beat);
   slot.heard = last_heard_ = host_.Now();
   TakeTestimony(slot, at->shard);
   return at;
+}
+
+void ReplicaRoster::OnLoading(Peer from, const pb::Loading& loading) {
+  const std::optional<Position> at = Find(from);
+  if (!at) return;
+  Slot& slot = slots_[at->shard][at->index];
+  if (loading.boot() == slot.beat.boot()) return;  // It has finished since.
+  if (loading.boot() != slot.loading.boot() || loading.bytes() > slot.loading.bytes()) {
+    slot.loading = loading;
+    slot.loaded_more = host_.Now();
+  }
+}
+
+std::optional<uint32_t> ReplicaRoster::LoadedPercent(const Slot& slot) const {
+  if (!slot.loaded_more || host_.Now() - *slot.loaded_more > timing::kLongestPauseInLoading) {
+    return std::nullopt;
+  }
+  return std::min<uint64_t>(100 * slot.loading.bytes() / (slot.loading.total_bytes() + 1), 99);
 }
 
 void ReplicaRoster::TakeTestimony(const Slot& witness, uint32_t shard) {
@@ -414,8 +433,10 @@ std::string ReplicaRoster::Outage() const {
     std::vector<std::string> absent;
     for (const Slot& slot : slots_[shard]) {
       if (Serving(slot)) continue;
-      absent.push_back(slot.node.name() +
-                       (Reachable(slot) ? " is catching up" : " is unreachable"));
+      std::string state = Reachable(slot) ? "is catching up" : "is unreachable";
+      if (const auto percent = LoadedPercent(slot))
+        state = fmt::format("has loaded {}% of its disk", *percent);
+      absent.push_back(slot.node.name() + " " + state);
     }
     outages.push_back(fmt::format("shard {} has no majority ({})", shard, fmt::join(absent, ", ")));
   }

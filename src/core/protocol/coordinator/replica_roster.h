@@ -47,6 +47,8 @@ class ReplicaRoster {
     std::optional<Time> sighted;       // When a peer last heard from it.
     std::optional<Time> seen_sending;  // By anybody, while it was silent or complained of.
     bool limit_is_outdated = false;    // A peer's memory has been changed since its last beat.
+    pb::Loading loading;
+    std::optional<Time> loaded_more;  // When that last grew. None once it has beaten.
 
     bool stalls() const { return beat.stall() != pb::ReplicaBeat::NO_STALL; }
   };
@@ -65,6 +67,7 @@ class ReplicaRoster {
   uint64_t era() const { return era_; }
   void OnOffer(Peer from, const pb::Node& node);
   void OnHello(Peer from, const pb::Node& node);
+  void OnLoading(Peer from, const pb::Loading& loading);
   // None if the beat is out of date, or from a node without a slot.
   std::optional<Position> OnBeat(Peer from, pb::ReplicaBeat beat);
   void OnSeenSending(Peer peer);
@@ -103,6 +106,8 @@ class ReplicaRoster {
   std::optional<Time> holder_heard() const { return holder_heard_; }
   // One connection can stall on a full link, so a peer's word counts too, for a while.
   bool Reachable(const Slot& slot) const;
+  // None unless it is reading its disk, and getting on.
+  std::optional<uint32_t> LoadedPercent(const Slot& slot) const;
   bool MayHaveFullLink(const Slot& slot) const;
   // Whether its own transfers may be what keeps its other connections silent.
   bool CrowdsItsLink(const Slot& slot) const;

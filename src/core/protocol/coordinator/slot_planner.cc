@@ -13,6 +13,7 @@ namespace paceline {
 namespace {
 
 constexpr int kMostBootsOfNewcomer = 2;  // A rolling restart must not end a move.
+constexpr size_t kMostLoads = 2;         // One that dies in each loses its slot.
 
 pb::Assignment* FindByNode(Assignments& plan, const std::string& name) {
   const auto found = std::ranges::find_if(
@@ -258,7 +259,9 @@ void SlotPlanner::Replace(Duration patience) {
       Watch(slot, patience, trouble);
       const bool fails = !votes && trouble.boots > kMostBootsOfNewcomer;
       const bool is_away = !roster_.Reachable(slot) || slot.stalls();
-      const bool stays_away = is_away && host_.Now() - *trouble.away_since >= patience;
+      const bool is_loading = roster_.LoadedPercent(slot) && trouble.loads.size() <= kMostLoads;
+      const bool stays_away =
+          is_away && !is_loading && host_.Now() - *trouble.away_since >= patience;
       if (!fails && !stays_away) continue;
       Assignments plan = keeper_.assignments();
       if (votes) {
@@ -280,6 +283,8 @@ void SlotPlanner::Replace(Duration patience) {
 void SlotPlanner::Watch(const ReplicaRoster::Slot& slot, Duration patience,
                         Trouble& trouble) const {
   if (!roster_.Reachable(slot) || slot.stalls()) {
+    if (roster_.LoadedPercent(slot) && trouble.loads.size() <= kMostLoads)
+      trouble.loads.insert(slot.loading.boot());
     trouble.last_away = host_.Now();
     if (!trouble.away_since) trouble.away_since = host_.Now();
     return;

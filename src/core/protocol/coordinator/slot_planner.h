@@ -42,6 +42,7 @@ class SlotPlanner {
     Time last_away;
     uint64_t boot = 0;
     int boots = 0;
+    std::set<uint64_t> loads = {};  // The boots in which it was heard to read its disk.
   };
 
   std::string Plan(Position at, const pb::MoveRequest& request, Assignments& plan) const;

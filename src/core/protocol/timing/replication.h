@@ -36,6 +36,11 @@ inline constexpr Duration kLongestCrowding = 2 * kLongestStall;
 
 // ---- Replicas and the coordinator
 
+// A replica that takes longer than this to read its disk reports its progress, as often.
+inline constexpr Duration kLoadingReportGap = 500ms;
+// For one large round, or the wait for its first beat.
+inline constexpr Duration kLongestPauseInLoading = 15s;
+
 // Beats and pulses leave at every second tick, even if ticks come a little early.
 inline constexpr Duration kReplicaBeatGap = 2 * kReplicaTick;
 inline constexpr Duration kReplicaBeatDue = kReplicaBeatGap - kReplicaTick * 3 / 5;
