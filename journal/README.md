@@ -89,6 +89,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Buckets](object-storage.md)
 - [Snapshots and followers](followers.md)
 - [Starting rows that do not fit one step](loading-large-tables.md)
+- [Restarts of large replicas, and followers that cost nothing](quick-restarts.md)
 
 ## The PyTorch adapter
 

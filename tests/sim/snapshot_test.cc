@@ -84,7 +84,6 @@ class Snapshots : public Story {
 };
 
 TEST_F(Snapshots, OfFollowersRideOnTheWorkersRounds) {
-  plan_.step_time = 200ms;
   Begin();
   RunFor(2s);
   const auto follow = [&] {

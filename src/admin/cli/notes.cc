@@ -52,6 +52,7 @@ bottleneck. If no node answers, the ledger's fields are null.
 A node's state:
   ok               It answers, and has caught up
   catching_up      It has no vote yet, or has been unable to log a round for 10 s
+  loading          It is reading its disk after a restart; loaded_percent says how far it is
   unreachable      The coordinator, or this command, cannot hear it
   down, paused     Its process has ended, or is stopped. Only in a local cluster
   no_majority      An etcd member without a leader
