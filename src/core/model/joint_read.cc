@@ -7,6 +7,7 @@
 
 #include "core/model/kernels.h"
 #include "core/model/key_numbering.h"
+#include "core/model/key_order.h"
 #include "core/model/sharding.h"
 
 namespace paceline {
@@ -41,9 +42,32 @@ struct ShardRun {
   size_t begin = 0;
   size_t end = 0;
   Bytes keys;
-  uint32_t first_row = 0;  // Among all runs' keys.
+  uint32_t first_row = 0;            // Among all runs' keys.
+  std::vector<uint32_t> renumbered;  // Empty unless they were sorted.
 
-  void Number(std::span<SortedKeys> reads) {
+  // Renumbers the keys, so that each shard's are in the order in which they cost the fewest bytes.
+  void Sort(TableId table, std::span<const uint32_t> ends) {
+    const std::span<const uint64_t> given = keys.As<uint64_t>();
+    const Buffer sorted(keys.size());
+    renumbered.resize(given.size());
+    for (uint32_t done = 0; const uint32_t shard_end : ends) {
+      const uint32_t first = done;
+      for (const uint32_t place : OrderByKey(table, given.subspan(first, shard_end - first))) {
+        sorted.As<uint64_t>()[done] = given[first + place];
+        renumbered[first + place] = done++;
+      }
+    }
+    keys = sorted.Share();
+  }
+
+  uint32_t RowOf(uint32_t number) const {
+    number &= ~kFresh;
+    return first_row + (renumbered.empty() ? number : renumbered[number]);
+  }
+
+  // Returns where each shard's keys end.
+  std::vector<uint32_t> Number(std::span<SortedKeys> reads) {
+    std::vector<uint32_t> ends;
     size_t count = 0;
     for (const SortedKeys& read : reads) count += read.starts[end] - read.starts[begin];
     KeyNumbering numbering(count);
@@ -53,8 +77,10 @@ struct ShardRun {
         numbering.Number({read.keys.data() + first, read.starts[shard + 1] - first},
                          read.numbers.data() + first);
       }
+      ends.push_back(numbering.keys().size());
     }
     keys = numbering.ShareKeys();
+    return ends;
   }
 };
 
@@ -121,7 +147,9 @@ std::vector<uint64_t> JointRead::Unite(Table& table, uint32_t shards, BufferSour
   std::vector<ShardRun> runs(std::min<size_t>(count / kKeysPerTask + 1, shards));
   for_each(runs.size(), [&](size_t i) {
     runs[i] = {.begin = shards * i / runs.size(), .end = shards * (i + 1) / runs.size()};
-    runs[i].Number(reads);
+    const std::vector<uint32_t> ends = runs[i].Number(reads);
+    // Beside exact rows, keys are too small a share of the bytes to pay for it.
+    if (table.coarsest != Encoding::kFloat32) runs[i].Sort(TableIdOf(table.spec.name()), ends);
   });
 
   std::vector<uint64_t> united;
@@ -142,7 +170,7 @@ std::vector<uint64_t> JointRead::Unite(Table& table, uint32_t shards, BufferSour
     const std::span<uint32_t> row_of_key = rows_of_read[i].As<uint32_t>();
     for (const ShardRun& run : runs) {
       for (size_t at = read.starts[run.begin]; at < read.starts[run.end]; ++at) {
-        row_of_key[read.positions[at]] = run.first_row + (read.numbers[at] & ~kFresh);
+        row_of_key[read.positions[at]] = run.RowOf(read.numbers[at]);
       }
     }
   });

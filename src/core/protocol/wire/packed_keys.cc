@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <functional>
 #include <optional>
 
+#include "core/model/key_order.h"
 #include "core/model/size_limits.h"
 #include "core/model/slice_format.h"
 #include "core/model/vectorize.h"
+#include "core/protocol/wire/key_gaps.h"
 
 namespace paceline {
 namespace {
@@ -26,11 +29,15 @@ struct PackedHeader {
   size_t bytes() const { return sizeof(PackedHeader) + size_t{keys} * std::popcount(varying); }
 };
 
-PACELINE_VECTORIZED uint64_t DifferingBits(std::span<const uint64_t> keys) {
-  uint64_t bits = 0;
-  for (const uint64_t key : keys) bits |= key ^ keys[0];
-  return bits;
-}
+// For keys that are in order, the gaps after the first follow. It starts as a PackedHeader does.
+struct GapsHeader {
+  enum Form : uint32_t { kOfKeys = 1 << kKeyBytes, kOfRanks };
+
+  uint64_t first = 0;
+  uint32_t keys = 0;
+  Form form = kOfKeys;
+  TableId table = 0;  // For the ranks.
+};
 
 PACELINE_VECTORIZED void WritePlane(std::span<const uint64_t> keys, int byte,
                                     uint8_t* __restrict plane) {
@@ -54,12 +61,39 @@ PackedHeader HeaderFor(std::span<const uint64_t> keys) {
   return header;
 }
 
-std::optional<Bytes> Pack(std::span<const uint64_t> keys) {
-  // The first few tell hashes apart.
-  if (keys.size() < kFewestKeys ||
-      std::popcount(HeaderFor(keys.first(kFewestKeys)).varying) == kKeyBytes) {
-    return std::nullopt;
+// False at the first key that is out of order.
+template <typename Rank>
+bool FindGaps(std::span<const uint64_t> keys, const Rank& rank_of, std::span<uint64_t> gaps) {
+  uint64_t last = rank_of(keys[0]);
+  for (size_t i = 0; i < gaps.size(); ++i) {
+    const uint64_t rank = rank_of(keys[i + 1]);
+    if (rank < last) return false;
+    gaps[i] = rank - std::exchange(last, rank);
   }
+  return true;
+}
+
+std::optional<Bytes> PackGaps(TableId table, std::span<const uint64_t> keys) {
+  const auto rank_of = [&](uint64_t key) { return RankOfHash(table, key); };
+  GapsHeader header{.first = keys[0], .keys = static_cast<uint32_t>(keys.size())};
+  const Buffer room((keys.size() - 1) * kKeyBytes);
+  const std::span<uint64_t> gaps = room.As<uint64_t>();
+  if (!FindGaps(keys, std::identity(), gaps)) {
+    if (!FindGaps(keys, rank_of, gaps)) return std::nullopt;
+    header = {rank_of(keys[0]), header.keys, GapsHeader::kOfRanks, table};
+  }
+  const GapWriter writer(gaps);
+  const size_t bytes = sizeof header + writer.bytes();
+  if (bytes >= std::min(HeaderFor(keys).bytes(), keys.size_bytes())) return std::nullopt;
+  const Buffer packed(bytes);
+  std::memcpy(packed.data(), &header, sizeof header);
+  writer.Write(packed.data() + sizeof header);
+  return packed.Share();
+}
+
+std::optional<Bytes> PackPlanes(std::span<const uint64_t> keys) {
+  // The first few tell hashes apart.
+  if (std::popcount(HeaderFor(keys.first(kFewestKeys)).varying) == kKeyBytes) return std::nullopt;
   const PackedHeader header = HeaderFor(keys);
   if (header.bytes() >= keys.size_bytes()) return std::nullopt;
   const Buffer packed(header.bytes());
@@ -71,25 +105,50 @@ std::optional<Bytes> Pack(std::span<const uint64_t> keys) {
   return packed.Share();
 }
 
+std::optional<Bytes> Pack(const Section& section) {
+  if (section.keys.size() < kFewestKeys) return std::nullopt;
+  std::optional<Bytes> gaps = PackGaps(section.table, section.keys);
+  return gaps ? gaps : PackPlanes(section.keys);
+}
+
 [[noreturn]] void Refuse() { throw InvalidArgument("malformed packed keys"); }
 
-Bytes Unpack(const Bytes& packed, size_t& bytes_left) {
-  PackedHeader header;
+template <typename Header>
+Header HeaderOf(const Bytes& packed) {
+  Header header;
   if (packed.size() < sizeof header) Refuse();
   std::memcpy(&header, packed.data(), sizeof header);
-  const size_t bytes = size_t{header.keys} * kKeyBytes;
-  if (header.keys == 0 || header.varying == 0 || header.varying >> kKeyBytes != 0 ||
-      header.bytes() != packed.size() || bytes > bytes_left) {
+  return header;
+}
+
+void UnpackGaps(const Bytes& packed, std::span<uint64_t> keys) {
+  const auto header = HeaderOf<GapsHeader>(packed);
+  keys[0] = header.first;
+  if (header.form > GapsHeader::kOfRanks ||
+      !AddUpGaps(packed.As<std::byte>().subspan(sizeof header), header.first, keys.subspan(1))) {
     Refuse();
   }
-  bytes_left -= bytes;
-  const Buffer keys(bytes);
-  std::ranges::fill(keys.As<uint64_t>(), header.common);
+  if (header.form == GapsHeader::kOfKeys) return;
+  for (uint64_t& key : keys) key = HashOfRank(header.table, key);
+}
+
+void UnpackPlanes(const Bytes& packed, std::span<uint64_t> keys) {
+  const auto header = HeaderOf<PackedHeader>(packed);
+  if (header.varying == 0 || header.bytes() != packed.size()) Refuse();
+  std::ranges::fill(keys, header.common);
   const uint8_t* plane = packed.As<uint8_t>().data() + sizeof header;
   for (int byte = 0; byte < kKeyBytes; ++byte) {
-    if (!header.Varies(byte)) continue;
-    ReadPlane(std::exchange(plane, plane + header.keys), byte, keys.As<uint64_t>());
+    if (header.Varies(byte)) ReadPlane(std::exchange(plane, plane + header.keys), byte, keys);
   }
+}
+
+Bytes Unpack(const Bytes& packed, size_t& bytes_left) {
+  const auto header = HeaderOf<PackedHeader>(packed);
+  const size_t bytes = size_t{header.keys} * kKeyBytes;
+  if (header.keys == 0 || header.keys > packed.size() || bytes > bytes_left) Refuse();
+  bytes_left -= bytes;
+  const Buffer keys(bytes);
+  (header.varying < GapsHeader::kOfKeys ? UnpackPlanes : UnpackGaps)(packed, keys.As<uint64_t>());
   return keys.Share();
 }
 
@@ -107,7 +166,7 @@ void PackKeys(Payload& slice, PackedParts& packed_parts) {
       const size_t start =
           std::bit_cast<uintptr_t>(section->keys.data()) - std::bit_cast<uintptr_t>(rest.data());
       if (start >= rest.size()) break;
-      std::optional<Bytes> packed = Pack(section->keys);
+      std::optional<Bytes> packed = Pack(*section);
       if (!packed) continue;
       if (start > 0) parts.push_back(rest.Slice(0, start));
       packed_parts.Add(parts.size());

@@ -1,6 +1,7 @@
-// Keys on the wire and in the log. Of a section's keys, only the bytes in which they differ are
-// sent: three for row numbers below 16 million, four with a field's number in the top byte, and
-// eight for hashes.
+// Keys on the wire and in the log. Those in the order of model/key_order.h go as their gaps: about
+// a byte and a half for row numbers, and six for hashes. Of any others, only the bytes in which
+// they differ are sent: three for row numbers below 16 million, four with a field's number in the
+// top byte, and eight for hashes.
 #pragma once
 
 #include "core/protocol/wire/message.h"
