@@ -13,7 +13,7 @@ from paceline import _native
 from paceline._errors import InvalidArgument
 
 JobPath = str | os.PathLike[str]
-Bits = Literal[8, 16, 32, "auto"]
+Bits = Literal[2, 4, 8, 16, 32, "auto"]
 ClipNorm = float | Literal["auto"] | None
 _FLOAT32 = np.dtype(np.float32)
 
@@ -59,8 +59,8 @@ def real(what: str, value: object) -> float:
 
 def bits(value: Bits) -> int:
     """The library takes 0 for automatic."""
-    if value not in (8, 16, 32, "auto"):
-        raise InvalidArgument(f'bits must be 8, 16, 32 or "auto", not {value!r}')
+    if value not in (2, 4, 8, 16, 32, "auto"):
+        raise InvalidArgument(f'bits must be 2, 4, 8, 16, 32 or "auto", not {value!r}')
     return 0 if value == "auto" else int(value)
 
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/model/optimizer.h"
+#include "core/model/whitener.h"
 
 namespace paceline {
 namespace {
@@ -13,26 +14,48 @@ namespace {
 constexpr uint32_t kNarrowestInt8Row = 3;
 // Biases, gains and lone numbers cost few bytes, and a model may need all of their digits.
 constexpr uint64_t kFewestFloatsWorthRounding = 4096;
+// At width 16, 2 bits cost 0.26% of the loss. See journal/narrow-rows.md.
+constexpr uint32_t kNarrowestRowIn2Bits = 64;
 
-Encoding Asked(const pb::TableSpec& spec, Bits bits) {
-  if (bits == Bits::k8 && spec.dim() >= kNarrowestInt8Row) return Encoding::kInt8;
-  return bits == Bits::k32 && !spec.bf16() ? Encoding::kFloat32 : Encoding::kBf16;
+using Way = RoundingPolicy::Way;
+
+// Padding can take all that a rotation saves.
+bool GainsByRotation(uint32_t dim) { return RotatedRows{dim, 4}.row_bytes() * 5 <= (dim + 2) * 4; }
+
+Encoding ForRows(const pb::TableSpec& spec, Bits bits) {
+  if (bits == Bits::k16 || spec.dim() < kNarrowestInt8Row) return Encoding::kBf16;
+  if (bits == Bits::k8 || !Learns(spec.optimizer()) || !GainsByRotation(spec.dim()))
+    return Encoding::kInt8;
+  return bits == Bits::k2 && spec.dim() >= kNarrowestRowIn2Bits ? Encoding::kRotated2
+                                                                : Encoding::kRotated4;
 }
 
-// `automatic` is what kAuto stands for now, in a table that is worth rounding.
-Encoding Coarsest(const pb::TableSpec& spec, Bits bits, Bits automatic) {
-  if (bits != Bits::kAuto) return Asked(spec, bits);
-  const bool is_large = spec.dim() > 0 || spec.size() >= kFewestFloatsWorthRounding;
-  return Asked(spec, is_large && Learns(spec.optimizer()) ? automatic : Bits::k32);
+Encoding ForTower(const pb::TableSpec& spec, Bits bits, Way way) {
+  const bool in_8_bits = bits < Bits::k8 && way == Way::kPush && Learns(spec.optimizer());
+  return in_8_bits ? Encoding::kFloat8 : Encoding::kBf16;
+}
+
+// What kAuto stands for in this table, in a step that may be rounded.
+Bits Automatic(const pb::TableSpec& spec, Way way, bool has_previews) {
+  if (!Learns(spec.optimizer())) return Bits::k32;
+  if (spec.dim() == 0) return spec.size() >= kFewestFloatsWorthRounding ? Bits::k4 : Bits::k32;
+  // Only previews carry the hot rows apart, in 8 bits. Whitening enlarges a row's weak directions,
+  // and with them the error that a rotation has spread there.
+  return has_previews && !(way == Way::kPush && Whitens(spec)) ? Bits::k4 : Bits::k8;
+}
+
+Encoding Coarsest(const pb::TableSpec& spec, Bits bits, Way way) {
+  if (bits == Bits::k32) return spec.bf16() ? Encoding::kBf16 : Encoding::kFloat32;
+  return spec.dim() > 0 ? ForRows(spec, bits) : ForTower(spec, bits, way);
 }
 
 }  // namespace
 
 Bits ParseBits(std::string_view text) {
-  for (const Bits bits : {Bits::kAuto, Bits::k8, Bits::k16, Bits::k32}) {
+  for (const Bits bits : {Bits::kAuto, Bits::k2, Bits::k4, Bits::k8, Bits::k16, Bits::k32}) {
     if (text == FormatBits(bits)) return bits;
   }
-  throw InvalidArgument(fmt::format("bits must be 8, 16, 32 or auto, not '{}'", text));
+  throw InvalidArgument(fmt::format("bits must be 2, 4, 8, 16, 32 or auto, not '{}'", text));
 }
 
 std::string FormatBits(Bits bits) {
@@ -61,16 +84,20 @@ void RoundingPolicy::Set(const std::string& table, Bits bits) {
 }
 
 // Lockstep and a lone worker promise the result of one process, and loopback has bytes to spare.
-bool RoundingPolicy::RoundsByItself(const Session& session, const OpenStep& step) const {
-  return driver_.has_links() && step.bound != kLockstep && session.view().live_workers() > 1;
+Encoding RoundingPolicy::Mark(const pb::TableSpec& spec, Bits bits, Way way, Session& session,
+                              const OpenStep& step) const {
+  if (bits != Bits::kAuto) return Coarsest(spec, bits, way);
+  const bool rounds =
+      driver_.has_links() && step.bound != kLockstep && session.view().live_workers() > 1;
+  return Coarsest(
+      spec, rounds ? Automatic(spec, way, session.membership().WantsHints()) : Bits::k32, way);
 }
 
 void RoundingPolicy::MarkPush(std::span<TableRows> tables, const OpenStep& step) {
-  driver_.With([&](const Session& session) {
-    const Bits automatic = RoundsByItself(session, step) ? Bits::k8 : Bits::k32;
+  driver_.With([&](Session& session) {
     for (TableRows& table : tables) {
-      table.coarsest =
-          Coarsest(*table.spec, ChoiceFor(session, table.spec->name()).bits, automatic);
+      const Bits asked = ChoiceFor(session, table.spec->name()).bits;
+      table.coarsest = Mark(*table.spec, asked, Way::kPush, session, step);
     }
   });
 }
@@ -87,17 +114,18 @@ void RoundingPolicy::NotePush(std::span<const TableRows> tables, const OpenStep&
 }
 
 bool RoundingPolicy::MarkRead(std::span<TableKeys> tables, const OpenStep& step) {
-  return driver_.With([&](const Session& session) {
-    // Rows in 8 bits would halve the download again, but their loss has yet to be measured on
-    // enough models. A job that its download limits can ask for k8. See journal/rounding.md.
-    const Bits automatic = RoundsByItself(session, step) ? Bits::k16 : Bits::k32;
+  return driver_.With([&](Session& session) {
     bool is_finer = false;
     for (TableKeys& table : tables) {
       Choice& choice = ChoiceFor(session, table.spec->name());
       // A table that is not trained may hold data, such as ids, which must keep every digit.
-      table.coarsest =
-          Coarsest(*table.spec, choice.bits, choice.is_trained ? automatic : Bits::k32);
-      is_finer |= table.coarsest < std::exchange(choice.last_read, table.coarsest);
+      const Bits asked = choice.bits == Bits::kAuto && !choice.is_trained ? Bits::k32 : choice.bits;
+      table.coarsest = Mark(*table.spec, asked, Way::kRead, session, step);
+      // Previews may come and go from step to step, which is no reason to fetch rows again.
+      const Encoding allowed = asked == Bits::kAuto && table.coarsest == Encoding::kInt8
+                                   ? std::max(choice.last_read, table.coarsest)
+                                   : table.coarsest;
+      is_finer |= allowed < std::exchange(choice.last_read, allowed);
     }
     return is_finer;
   });

@@ -14,12 +14,14 @@
 
 namespace paceline {
 
-// "8", "16", "32" or "auto". Throws InvalidArgument.
+// "2", "4", "8", "16", "32" or "auto". Throws InvalidArgument.
 Bits ParseBits(std::string_view text);
 std::string FormatBits(Bits bits);
 
 class RoundingPolicy {
  public:
+  enum class Way : uint8_t { kPush, kRead };
+
   explicit RoundingPolicy(Driver& driver) : driver_(driver) {}
 
   void Set(const std::string& table, Bits bits);
@@ -39,7 +41,8 @@ class RoundingPolicy {
   };
 
   Choice& ChoiceFor(const Session& session, const std::string& table);
-  bool RoundsByItself(const Session& session, const OpenStep& step) const;
+  Encoding Mark(const pb::TableSpec& spec, Bits bits, Way way, Session& session,
+                const OpenStep& step) const;
 
   Driver& driver_;
   absl::flat_hash_map<std::string, Choice> choices_;  // By table. The driver's lock guards it.

@@ -3,6 +3,8 @@
 
 #include <functional>
 #include <map>
+#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -20,7 +22,14 @@ struct PatternTable {
   // By how much rounding may have moved a column from this multiple.
   std::function<float(uint64_t column, float multiple)> slack;
   std::function<std::vector<uint64_t>(uint32_t worker, uint32_t set)> keys;
+  // If above 0, rows may have been rotated, and are held to this in place of `slack`.
+  float spread = 0;
 };
+
+// A rotation spreads a row's error over its columns, so only the row as a whole has a bound. Takes
+// the multiple of its pattern that each column holds. Gives their mean, unless their deviation is
+// over `spread` times that.
+std::optional<float> CommonMultiple(std::span<const float> multiples, float spread);
 
 struct PatternRun {
   std::vector<PatternTable> tables;

@@ -9,5 +9,6 @@ endfunction()
 
 add_custom_target(fuzzers)
 paceline_fuzzer(frame paceline_net)
+paceline_fuzzer(slice paceline_protocol)
 paceline_fuzzer(log paceline_storage paceline_local_cluster)
 paceline_fuzzer(snapshot paceline_storage paceline_local_cluster)

@@ -3,9 +3,13 @@
 #include <gmock/gmock.h>
 
 #include <functional>
+#include <numeric>
 
 #include "core/base/hash.h"
+#include "core/model/joint_read.h"
+#include "core/model/key_order.h"
 #include "core/model/read_plan.h"
+#include "core/model/rounding.h"
 #include "core/model/slice.h"
 #include "core/model/slice_format.h"
 
@@ -87,8 +91,69 @@ TEST(PackedKeys, OneLateOutlierIsKept) {
   SavedInRoundTrip(ReadPlan(std::array{TableKeys{&spec, keys}}, 1).queries()[0], kKeys);
 }
 
-TEST(PackedKeys, MalformedOnesAreRefused) {
-  const std::vector<uint64_t> keys = Keys([](uint64_t i) { return i; });
+TEST(PackedKeys, InOrderAreTheFirstAndThenTheirGaps) {
+  using std::literals::operator""sv;
+  Payload parts = {
+      Bytes::CopyOf("\5\0\0\0\0\0\0\0"
+                    "\3\0\0\0"
+                    "\0\1\0\0"
+                    "\0\0\0\0\0\0\0\0"
+                    "\14"
+                    "\1\x22\0"
+                    "\0\0\0\0\0\0\0\0"sv)};
+  PackedParts packed;
+  packed.Add(0);
+  UnpackKeys(parts, packed);
+  const std::span<const uint64_t> keys = parts[0].As<uint64_t>();
+  EXPECT_THAT(std::vector(keys.begin(), keys.end()), testing::ElementsAre(5, 0x206, 0x208));
+}
+
+TEST(PackedKeys, AreSortedStablyWhateverTheirSpread) {
+  for (int bits = 0; bits < 64; ++bits) {
+    std::vector<uint64_t> keys;
+    for (uint64_t i = 0; i < 65 + 7U * bits; ++i)
+      keys.push_back(Mix(i % 400) >> bits >> (bits % 2 == 0 ? 0 : Mix(i) % 60));
+    const std::vector<uint32_t> order = OrderByKey(TableIdOf("rows"), keys);
+    std::vector<uint32_t> expected(keys.size());
+    std::iota(expected.begin(), expected.end(), 0);
+    const bool are_hashes = DifferingBits(keys) >> 56 != 0;
+    std::ranges::stable_sort(expected, {}, [&](uint32_t at) {
+      return are_hashes ? RankOfHash(TableIdOf("rows"), keys[at]) : keys[at];
+    });
+    ASSERT_EQ(order, expected) << bits;
+    std::vector<uint64_t> sorted(keys.size());
+    std::ranges::transform(order, sorted.begin(), [&](uint32_t at) { return keys[at]; });
+    const pb::TableSpec spec = Spec("rows", 1);
+    const std::vector<float> values(keys.size());
+    SavedInRoundTrip(SplitUpload(std::array{TableRows{&spec, sorted, values}}, 1)[0], keys.size());
+  }
+}
+
+// On one of 16 shards, in a rounded push and in a host's rounded read.
+void ExpectBytesASortedKey(const std::vector<uint64_t>& keys, double bytes) {
+  const pb::TableSpec spec = Spec("rows", 3);
+  const std::vector<float> values(keys.size() * spec.dim());
+  const TableRows rows{.spec = &spec, .keys = keys, .values = values, .coarsest = Encoding::kInt8};
+  const Payload push = RoundSlice(SplitIntoSlices({&rows, 1}, 16)[3], /*seed=*/1);
+  const size_t count = DecodeSlice(push)[0].rows;
+  EXPECT_NEAR(8 - SavedInRoundTrip(push, count), bytes, 0.05);
+  const std::vector<TableKeys> tables = {
+      {.spec = &spec, .keys = keys, .coarsest = Encoding::kInt8}};
+  JointRead read({&tables, 1});
+  read.Plan(16, nullptr, RunInTurn);
+  EXPECT_NEAR(8 - SavedInRoundTrip(read.queries()[3], count), bytes, 0.05);
+}
+
+TEST(PackedKeys, OfRoundedRowsCostTheirGaps) {
+  ExpectBytesASortedKey(Keys([](uint64_t i) { return i * 7919 % 9'000'000; }), 1.8);
+  ExpectBytesASortedKey(Keys(Mix), 6.4);
+}
+
+class MalformedKeys : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(AsGapsAndAsPlanes, MalformedKeys, testing::Values(0, 1));
+
+TEST_P(MalformedKeys, AreRefused) {
+  const std::vector<uint64_t> keys = Keys([](uint64_t i) { return i ^ GetParam(); });
   const pb::TableSpec spec = Spec("rows", 1);
   Message packed{.payload = ReadPlan(std::array{TableKeys{&spec, keys}}, 1).queries()[0]};
   PackKeys(packed);

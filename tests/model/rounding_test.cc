@@ -3,64 +3,16 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
-#include <limits>
-#include <numeric>
-#include <random>
 
 #include "core/model/read_plan.h"
-#include "core/model/slice.h"
-#include "core/model/summer.h"
 #include "paceline/errors.h"
+#include "rounded_slices.h"
 
 namespace paceline {
 namespace {
 
 using testing::ElementsAre;
-using Floats = std::vector<float>;
-using Limits = std::numeric_limits<float>;
-
-pb::TableSpec Spec(uint32_t dim, size_t floats) {
-  pb::TableSpec spec;
-  spec.set_name("table");
-  dim > 0 ? spec.set_dim(dim) : spec.set_size(floats);
-  spec.mutable_optimizer()->set_kind(pb::Optimizer::SGD);
-  spec.mutable_optimizer()->set_clip(1);  // So it takes any finite value.
-  return spec;
-}
-
-// Its keys count from 0. A `dim` of 0 makes it dense.
-Payload Push(const Floats& values, uint32_t dim, Encoding coarsest) {
-  const pb::TableSpec spec = Spec(dim, values.size());
-  std::vector<uint64_t> keys(dim > 0 ? values.size() / dim : 0);
-  std::iota(keys.begin(), keys.end(), 0);
-  const TableRows rows{.spec = &spec, .keys = keys, .values = values, .coarsest = coarsest};
-  return SplitIntoSlices({&rows, 1}, 1)[0];
-}
-
-Floats ValuesOf(const Payload& slice) {
-  Floats values;
-  const Payload wide = WidenSlice(slice);
-  for (const Section& section : DecodeSlice(wide))
-    values.insert(values.end(), section.values.begin(), section.values.end());
-  return values;
-}
-
-Floats Rounded(const Floats& values, uint32_t dim, Encoding coarsest, uint64_t seed = 1) {
-  return ValuesOf(RoundSlice(Push(values, dim, coarsest), seed));
-}
-
-Floats Draw(size_t count, uint32_t seed) {
-  std::mt19937 random(seed);
-  Floats values(count);
-  for (float& value : values) value = std::normal_distribution<float>()(random);
-  return values;
-}
-
-Payload Sum(const std::vector<Payload>& slices, const std::set<TableId>& counted = {}) {
-  Summer summer({}, RunInTurn);
-  summer.Add(slices, counted);
-  return summer.Finish();
-}
+using namespace rounded_slices;
 
 TEST(Rounding, SixteenBitsGoToTheNearestEvenAndStayFinite) {
   EXPECT_THAT(Rounded({257, 259, -257.5, 0, Limits::max()}, 1, Encoding::kBf16),
@@ -139,10 +91,11 @@ TEST(Rounding, ASumOfNarrowSlicesHasTheBitsOfTheSumOfTheirFloats) {
     std::vector<Payload> narrow;
     std::vector<Payload> wide;
     for (uint32_t i = 0; i < 7; ++i) {
-      const Encoding encoding = i % 2 == 0 ? Encoding::kInt8 : Encoding::kBf16;
+      const Encoding encoding = std::array{Encoding::kFloat8, Encoding::kBf16, Encoding::kInt8,
+                                           Encoding::kRotated4}[i % 4];
       narrow.push_back(RoundSlice(Push(Draw(size_t{7} * 16 * 60, i), dim, encoding), i));
       wide.push_back(WidenSlice(narrow.back()));
-      if (i == 3) narrow.back() = wide.back();
+      if (i == 5) narrow.back() = wide.back();
       EXPECT_EQ(ValuesOf(Sum(narrow)), ValuesOf(Sum(wide))) << dim;
     }
   }

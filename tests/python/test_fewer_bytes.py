@@ -32,5 +32,5 @@ def test_bits_are_each_workers_own_choice(up):
         rounded, whole = (it.begin().read({"rows": [1, 2]}) for it in (coarse, exact))
         assert (rounded.rounded, rounded["rows"].tolist()) == (True, [[127, 2, 0], [127, 0, 0]])
         assert (whole.rounded, whole["rows"].tolist()) == (False, [[127, 2.25, 0], [127, 0, 0]])
-        with pytest.raises(ValueError, match="bits must be 8, 16, 32"):
-            coarse.set_bits("rows", 4)
+        with pytest.raises(ValueError, match="bits must be 2, 4, 8, 16, 32"):
+            coarse.set_bits("rows", 5)

@@ -4,12 +4,11 @@
 namespace paceline::sim {
 namespace {
 
-class Rounding : public Story, public testing::WithParamInterface<int> {
+class Rounding : public Story, public testing::WithParamInterface<std::tuple<Encoding, int>> {
  protected:
   Rounding() {
     plan_.optimizer = pb::Optimizer::SGD;
-    plan_.habits.coarsest = Encoding::kInt8;
-    plan_.habits.host_group = GetParam();
+    std::tie(plan_.habits.coarsest, plan_.habits.host_group) = GetParam();
   }
 };
 
@@ -40,7 +39,9 @@ TEST_P(Rounding, AnExactWorkerStaysExactAmongThoseThatRound) {
   EXPECT_GT(worker(2).saved(), 20);
 }
 
-INSTANTIATE_TEST_SUITE_P(AloneAndInAHostGroup, Rounding, testing::Values(0, 1));
+INSTANTIATE_TEST_SUITE_P(AloneAndInAHostGroup, Rounding,
+                         testing::Combine(testing::Values(Encoding::kInt8, Encoding::kRotated2),
+                                          testing::Values(0, 1)));
 
 }  // namespace
 }  // namespace paceline::sim

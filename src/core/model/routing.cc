@@ -67,7 +67,7 @@ Route::Route(const pb::TableSpec& spec, std::span<const uint64_t> keys, RouteFor
       whole.layout = LayoutMarkOf(spec);
     }
     whole.rows = share.rows;
-    whole.coarsest = std::min(coarsest, CoarsestFor(whole.kind));
+    whole.coarsest = EncodingFor(whole.kind, coarsest);
     share.first_draft = drafts[shard].size();
     AppendDrafts(whole, drafts[shard]);
     share.drafts = drafts[shard].size() - share.first_draft;

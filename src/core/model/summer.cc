@@ -61,7 +61,7 @@ Summer::Sum* Summer::Touch(const SectionHeader& section) {
   if (!std::exchange(sum->touched, true)) {
     touched_.push_back(sum.get());
     sum->shape = shape;
-    sum->coarsest = Encoding::kInt8;
+    sum->coarsest = Encoding::kFloat8;
   }
   if (shape != sum->shape) throw InvalidArgument("two slices give one table different shapes");
   return sum.get();

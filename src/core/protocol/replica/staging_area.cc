@@ -180,7 +180,7 @@ bool StagingArea::Seal(const pb::Manifest& manifest, Bytes manifest_bytes,
   auto make = [round, manifest = pb::Manifest(manifest), bytes = std::move(manifest_bytes),
                uploads = std::move(uploads), traits = Traits()](const Payload& sum) mutable {
     const auto part = Clips(manifest) ? std::optional(traits->SquaresOf(sum)) : std::nullopt;
-    const Payload delta = RoundSlice(sum, manifest.round());
+    const Payload delta = RoundSlice(sum, manifest.round(), Cargo::kDelta);
     *round = MakeRound(std::move(manifest), std::move(bytes), delta, uploads, part);
   };
   const auto deliver = [round, done = std::move(done)] { done(*round); };
