@@ -1,6 +1,7 @@
 #include <cmath>
 
 #include "client/client_test.h"
+#include "core/base/hash.h"
 #include "runtime/net/address.h"
 
 namespace paceline {
@@ -107,6 +108,49 @@ TEST_P(AskedBits, RoundReadsButLeaveNothingRoundedForAFinerOne) {
   }
 }
 
+// As a share of their length. The servers' rate of 1 has turned the sign of `saved`.
+double ErrorOf(const Floats& saved, const Floats& pushed) {
+  double errors = 0;
+  double squares = 0;
+  for (size_t i = 0; i < pushed.size(); ++i) {
+    errors += std::pow(saved[i] + pushed[i], 2);
+    squares += std::pow(pushed[i], 2);
+  }
+  return std::sqrt(errors / squares);
+}
+
+TEST_P(AskedBits, UnderEightGoByATablesWidthAndReplayAlikeFromTheLog) {
+  struct Case {
+    Bits bits;
+    uint32_t dim;
+    double error;  // Of the push and the delta together.
+  };
+  Start(kLockstep);
+  Worker worker = connect(job(), "w", kPatient, {.host_group = GetParam()});
+  Keys keys(2000);
+  std::iota(keys.begin(), keys.end(), 0);
+  std::vector<std::pair<Table, Floats>> saved;
+  for (const auto [bits, dim, error] : {Case{Bits::k4, 64, 0.15}, Case{Bits::k2, 64, 0.38},
+                                        Case{Bits::k2, 16, 0.135}, Case{Bits::k2, 17, 0.005},
+                                        Case{Bits::k4, 0, 0.037}}) {
+    const std::string name = std::to_string(saved.size());
+    const TableOptions options = {.optimizer = SGD{.lr = 1}, .age_aware = false};
+    const Table table =
+        dim > 0 ? worker.sparse(name, dim, options) : worker.dense(name, keys.size(), options);
+    const Keys rows = dim > 0 ? keys : Keys();
+    Floats pushed(keys.size() * std::max(dim, 1U));
+    for (size_t i = 0; i < pushed.size(); ++i) pushed[i] = 2 * UnitInterval(Mix(i)) - 1;
+    worker.set_bits(table, bits);
+    worker.begin().push({{table, rows, pushed}}).wait(kPatient);
+    saved.emplace_back(table, Observe(table, rows));
+    EXPECT_NEAR(ErrorOf(saved.back().second, pushed), error, error / 4) << name;
+  }
+  for (const ServerSpec& server : cluster().job().servers) cluster().Kill(server.name);
+  for (const ServerSpec& server : cluster().job().servers) cluster().Start(server.name);
+  for (const auto& [table, values] : saved)
+    EXPECT_EQ(Observe(table, table.dim > 0 ? keys : Keys()), values);
+}
+
 INSTANTIATE_TEST_SUITE_P(AloneAndInAHostGroup, AskedBits, testing::Values("", "host"));
 
 class AutomaticBits : public ClientTest {
@@ -155,7 +199,7 @@ TEST_F(AutomaticBits, RoundOnlyTrainedTablesOfSeveralWorkers) {
   Worker worker = ConnectAsOverLinks();
   EXPECT_EQ(ReadAndPush(worker), std::pair(kRow, kRow));
   partner_ = Connect("partner");
-  EXPECT_EQ(ReadAndPush(worker), std::pair(kRowIn16Bits, kRowIn8Bits));
+  EXPECT_EQ(ReadAndPush(worker), std::pair(kRowIn8Bits, kRowIn8Bits));
   EXPECT_EQ(ReadAndPush(worker, Add{}), std::pair(kRow, kRow));
 }
 
