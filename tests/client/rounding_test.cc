@@ -130,9 +130,9 @@ TEST_P(AskedBits, UnderEightGoByATablesWidthAndReplayAlikeFromTheLog) {
   Keys keys(2000);
   std::iota(keys.begin(), keys.end(), 0);
   std::vector<std::pair<Table, Floats>> saved;
-  for (const auto [bits, dim, error] : {Case{Bits::k4, 64, 0.15}, Case{Bits::k2, 64, 0.38},
-                                        Case{Bits::k2, 16, 0.135}, Case{Bits::k2, 17, 0.005},
-                                        Case{Bits::k4, 0, 0.037}}) {
+  for (const auto [bits, dim, error] :
+       {Case{Bits::k4, 64, 0.15}, Case{Bits::k2, 64, 0.38}, Case{Bits::k2, 16, 0.135},
+        Case{Bits::k2, 17, 0.005}, Case{Bits::k4, 0, 0.037}}) {
     const std::string name = std::to_string(saved.size());
     const TableOptions options = {.optimizer = SGD{.lr = 1}, .age_aware = false};
     const Table table =
