@@ -27,7 +27,7 @@ struct TrainOptions {
   LearningOptions learning;
   bool catch_up = true;
   bool trim = true;
-  bool preview = false;
+  bool preview = true;
   Bits bits = Bits::k32;
   ReadPolicy reads = ReadPolicy::kAuto;
   double step_seconds = 0;  // If positive, a whole batch's compute is padded to last this long.

@@ -141,7 +141,7 @@ def test_previewed_rows_are_damped_only_if_cold_ones_carry_their_gradient(up):
     assert hot_rows_move("hot", 0.01) > 1.5 * hot_rows_move("cold", 1)
 
 
-def test_the_pytorch_adapter_asks_for_previews_only_if_told(up, monkeypatch):
+def test_the_pytorch_adapter_asks_for_previews_unless_told(up, monkeypatch):
     asked, read = [], paceline.Step.read
 
     def spy(step, queries, **options):
@@ -149,7 +149,7 @@ def test_the_pytorch_adapter_asks_for_previews_only_if_told(up, monkeypatch):
         return read(step, queries, **options)
 
     monkeypatch.setattr(paceline.Step, "read", spy)
-    for options in {}, {"preview": True}, {"exact": True}:
+    for options in {}, {"preview": False}, {"exact": True}:
         asked.clear()
         model = torch.nn.Linear(1, 1)
         with up().connect("w") as worker:
@@ -160,7 +160,7 @@ def test_the_pytorch_adapter_asks_for_previews_only_if_told(up, monkeypatch):
                 model(batch).backward()
                 optimizer.step()
                 optimizer.zero_grad()
-        assert any(asked) == ("preview" in options)
+        assert any(asked) == (not options)
 
 
 @pytest.mark.parametrize("option", [{"preview": True}, {"bits": 16}, {"bf16": True}])

@@ -18,7 +18,7 @@ def shortcuts(
     if bits is not None:
         _convert.bits(bits)
     if not exact:
-        return bool(preview), bits or _BITS
+        return preview is None or preview, bits or _BITS
     if preview or bits not in (None, 32) or bf16:
         raise InvalidArgument(
             "exact=True allows no previews and no rounding: leave out preview=, bits= and bf16=. "
