@@ -14,6 +14,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -48,15 +49,13 @@ def batch(random: np.random.Generator, seed: int) -> tuple[Ids, NDArray[np.bool_
     return ids, random.random(BATCH) < chances(hidden)
 
 
-def train(min_count: int, steps: int, seed: int) -> tuple[int, int, float]:
+def train(options: dict[str, Any], steps: int, seed: int) -> tuple[int, int, float]:
     """Returns the rows, the table's bytes and the held-out log loss."""
     random = np.random.default_rng(seed)
     with paceline.local_cluster(mode="lockstep") as job, paceline.connect(job) as worker:
         optimizer = paceline.Adagrad(lr=0.1, initial_accumulator_value=1)
         init = paceline.Normal(0.01, seed=seed)
-        table = worker.sparse(
-            "ids", 1 + FACTORS, optimizer=optimizer, init=init, min_count=min_count
-        )
+        table = worker.sparse("ids", 1 + FACTORS, optimizer=optimizer, init=init, **options)
         for _ in range(steps):
             ids, clicked = batch(random, seed)
             step = worker.begin()
@@ -89,10 +88,9 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=1000)
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
+    tables = [{"min_count": count} for count in options.counts]
     with ProcessPoolExecutor() as pool:
-        runs = list(
-            pool.map(partial(train, steps=options.steps, seed=options.seed), options.counts)
-        )
+        runs = list(pool.map(partial(train, steps=options.steps, seed=options.seed), tables))
     all_rows, all_bytes, best = runs[0]
     for count, (rows, size, loss) in zip(options.counts, runs, strict=True):
         print(

@@ -53,3 +53,6 @@ The replica's CPU time for a step of rows of width 64 under `RowWiseAdagrad`, in
 | Dense | 200,000 | 50 | 64 | 72 | |
 
 A dense table takes a second pass, on one thread, because its rows cross pages. Giving a trained table a `max_norm` that changed every row took 27 ms at 200,000 rows, and 279 ms at 2 million.
+
+A sparse table with no constraint and no `max_rows` pays about ten instructions a row for their tests: 1.8% of `SMALL/apply` in `model_benchmark`, by callgrind. Five timed runs in turn
+had overlapping ranges on `SMALL`, `WIDTH_1`, `CUSTOMER` and `DENSE`, with medians from 3% to 8% higher, on a machine whose runs differed by more.
