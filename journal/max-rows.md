@@ -53,6 +53,14 @@ We chose the share with a plain model in Python: 20,000 rows, 1,000 steps, and t
 Our first guess was an eighth, which protects more hot rows but follows a drift badly. The price of a quarter is that a burst can still take hot rows if they fill
 over three quarters of the table, and that a model whose ids all change recovers more slowly than by age alone.
 
+On the click log of `smaller_tables.py loss --seed 0`, which meets 4.04 million ids, trials removed most of what a limit cost. The figures by age alone are from the earlier build.
+
+| Held-out loss over that of no limit | By age alone | With trials |
+|---|---|---|
+| 1 million rows | +0.05% | +0.01% |
+| 400,000 rows | +0.24% | +0.02% |
+| 400,000 rows and `min_count=2` | +0.19% | +0.19% |
+
 The mark is the sign of the row's stamp, so it takes no memory and no new format. Assigned rows, rows that `min_count` has admitted, and all rows from before a table
 had `max_rows` are unmarked. Replicas need equal counts of marked rows, though they hold different expired ones. They have them at the only moment that matters: a live row goes
 only once every expired one has. A table that loses `max_rows` loses its marks too. Otherwise a replica that was rebuilt from an image without stamps would differ once the limit came back.
@@ -84,6 +92,8 @@ Prefetching a batch's rows, and the index of those that fill their gaps, made no
 in one run each under different loads, which proves little.
 
 The search holds up one round: for 0.5 s at 20 million rows on one thread. The scan is shared among threads, and the sort is not. Spreading both over rounds would remove the pause, and was not built.
+With trials there are two queues, and one round may search for both. In one run of `Drift/16` with 16-bit rows, on one thread at a load of about 90, a pushed row took 759 ns at a limit of 2 million rows
+and 680 ns at 20 million, against 237 ns with neither option. The longest round took 125 ms and 1.3 s.
 
 Tables with neither this nor [16 bits](packed-rows.md) were timed before (3029bf9a) and after, five times in turn: `apply`, `read` and `rebuild` on `CUSTOMER`, `SMALL`, `WIDTH_1` and `TABLES_240`.
 All twelve ranges overlapped. The best runs of `apply` differed by -3%, +5%, -17% and -3%. `CUSTOMER/rebuild` looked 15% slower, and in five more turns 8% faster. The machine's load was about 100,
