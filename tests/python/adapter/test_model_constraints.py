@@ -41,6 +41,19 @@ def test_a_frozen_parameter_is_what_the_job_has_made_of_it(worker):
     assert model[1].bias == 1
 
 
+def test_a_clamp_that_the_job_lacks_is_refused_even_for_a_weight_in_no_group(job):
+    def launch(**options):
+        with paceline.connect(job) as worker:
+            model = pt.convert(tower())
+            pt.Optimizer(sgd(model[0]), model, worker, **options, **EDITS)
+
+    launch()
+    with pytest.raises(ValueError, match="paceline table set"):
+        launch(clamp={"1.bias": (0, 1)})
+    paceline.set_table("1.bias", job, clamp=(0, 1))
+    launch(clamp={"1.bias": (0, 1)})
+
+
 def test_what_names_no_parameter_or_two_norms_is_refused(worker):
     model = pt.convert(tower())
     for clamp in ({"bias": (0, 1)}, (0, 1)):

@@ -40,14 +40,20 @@ class Declarer:
             values = None if name in stored else to_host([tensor])[0]
             worker.dense(name, tensor.numel(), shape=tensor.shape, values=values, **own)
 
+        def rule_for(name: str, weight: Tensor, own: Mapping[str, Any]) -> Optimizer | None:
+            """A table that nobody trains must still have the constraints that it is given."""
+            rule = rule_of(name, weight, stored.get(name))
+            is_constrained = name in by_table or own.keys() & {"clamp", "max_norm"}
+            return stored[name].optimizer if rule is None and is_constrained else rule
+
         for name, parameter in inventory.parameters.items():
-            if rule := rule_of(name, parameter, stored.get(name)):
+            if rule := rule_for(name, parameter, {}):
                 dense(name, parameter, optimizer=rule, **options, **by_table.get(name, {}))
         for name, slot in inventory.buffers.items():
             is_mean = inventory.merges[name] != "sum"
             dense(name, slot.get(), optimizer=paceline.Mean() if is_mean else None)
         for name, (weight, conversion) in self._sparse.items():
-            if rule := conversion.optimizer or rule_of(name, weight, stored.get(name)):
+            if rule := conversion.optimizer or rule_for(name, weight, conversion.options):
                 rows = self._rows_of(name)
                 worker.sparse(
                     name,
