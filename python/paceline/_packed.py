@@ -1,5 +1,6 @@
 """Reads and pushes of many tables that cost next to no Python for each."""
 
+import ctypes
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import accumulate, chain, pairwise
 from typing import Any, NamedTuple
@@ -7,11 +8,20 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from paceline._errors import InvalidArgument
+from paceline import _native
 
 Keys = NDArray[np.int64]
 
 _NO_KEYS = np.empty(0, np.int64)
+
+
+class Values(NamedTuple):
+    """Float32s in one piece of memory. A push copies them, and multiplies them on the way."""
+
+    address: int
+    size: int
+    factor: float
+    owner: object
 
 
 class Packed(NamedTuple):
@@ -23,7 +33,7 @@ class Packed(NamedTuple):
     tables: Sequence[str] = ()
     counts: Sequence[int] = ()  # Of keys. A dense table has none.
     keys: Keys = _NO_KEYS
-    values: NDArray[np.float32] | None = None
+    values: Sequence[Values] = ()  # One for each table.
 
     @classmethod
     def of(cls, tables: Sequence[str], keys: Sequence[NDArray[Any]]) -> "Packed":
@@ -39,20 +49,26 @@ class Packed(NamedTuple):
     @classmethod
     def join(cls, parts: Sequence["Packed"]) -> "Packed":
         """Without their values."""
+        if len(parts) == 1 and not parts[0].values:
+            return parts[0]
         return cls(
             list(chain.from_iterable(each.tables for each in parts)),
             list(chain.from_iterable(each.counts for each in parts)),
             np.concatenate([_NO_KEYS, *(each.keys for each in parts)]),
         )
 
-    def places(self, dims: Sequence[int], sizes: Sequence[int]) -> NDArray[np.int64]:
+    def places(self) -> list[tuple[int, int, int, int]]:
         """For each table, the address and the size of its keys, and of its values."""
-        places, counts = np.zeros((len(dims), 4), np.int64), np.array(self.counts, np.int64)
-        places[:, 0], places[:, 1] = _addresses(self.keys, counts), counts
-        if self.values is not None:
-            floats = counts * np.array(dims, np.int64) + np.array(sizes, np.int64)
-            places[:, 2], places[:, 3] = _addresses(self.values, floats), floats
-        return places
+        assert sum(self.counts) == self.keys.size
+        first, values = (
+            self.keys.ctypes.data,
+            self.values or [Values(0, 0, 1, None)] * len(self.counts),
+        )
+        starts = accumulate(self.counts, initial=0)
+        return [
+            (first + 8 * start, count, it.address, it.size)
+            for start, count, it in zip(starts, self.counts, values, strict=False)
+        ]
 
     def split(self) -> list[Keys]:
         return [self.keys[start:end] for start, end in pairwise(accumulate([0, *self.counts]))]
@@ -71,8 +87,9 @@ class Packed(NamedTuple):
         return Packed.of(list(by_table), list(by_table.values()))
 
 
-def _addresses(array: NDArray[Any], sizes: NDArray[np.int64]) -> NDArray[np.int64]:
-    if sizes.sum() != array.size:
-        raise InvalidArgument(f"these tables need {sizes.sum()} numbers, not {array.size}")
-    starts: NDArray[np.int64] = array.itemsize * (sizes.cumsum() - sizes)
-    return starts + int(array.ctypes.data)
+def numbered(keys: Keys) -> tuple[Keys, NDArray[np.int32]]:
+    """Those that are distinct, and each key's place among them."""
+    distinct, places, count = np.empty_like(keys), np.empty(keys.size, np.int32), ctypes.c_size_t()
+    results = places.ctypes.data, distinct.ctypes.data, ctypes.byref(count)
+    _native.call("number_keys", keys.ctypes.data, keys.size, *results)
+    return distinct[: count.value], places

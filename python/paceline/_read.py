@@ -1,6 +1,7 @@
 """The result of a read."""
 
 import ctypes
+import math
 from collections.abc import Iterator, Mapping
 from typing import Literal
 
@@ -12,6 +13,8 @@ from paceline._memory import floats_at
 from paceline._table import Request, Table
 
 Mode = Literal["lockstep", "bounded", "async"]
+
+_MOST_FLOATS_TO_COPY = 2**14
 
 
 def mode_and_bound(bound: int) -> tuple[Mode, int | None]:
@@ -25,8 +28,12 @@ def _arrays(read: _native.Handle, request: Request) -> dict[str, NDArray[np.floa
     _native.call("read_all_values", read.pointer, *request.arguments, addresses)
     arrays = {}
     for (table, keys), address in zip(request.parts, addresses, strict=True):
-        owner = _native.Handle("read_only", read.pointer, request.catalog.addresses[table.name])
         shape = (*keys, table.dim) if table.dim else (table.size,)
+        # An array that is kept must not keep the others. A handle costs more than a small copy.
+        if math.prod(shape) <= _MOST_FLOATS_TO_COPY:
+            arrays[table.name] = floats_at(read, address, shape).copy()
+            continue
+        owner = _native.Handle("read_only", read.pointer, request.catalog.addresses[table.name])
         arrays[table.name] = floats_at(owner, address, shape)
     return arrays
 

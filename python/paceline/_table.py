@@ -1,6 +1,7 @@
 """Tables, and the arrays that go to them."""
 
 import ctypes
+from array import array
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
@@ -17,6 +18,8 @@ from paceline._packed import Packed
 # Keyed by Table or by name. A mapping's key type is invariant, so a union would suit no dict.
 Queries = Mapping[Any, ArrayLike | None] | Packed
 Updates = Mapping[Any, ArrayLike | tuple[ArrayLike, ArrayLike]] | Packed
+
+_MOST_LISTS = 64
 
 
 @dataclass(frozen=True)
@@ -38,6 +41,8 @@ class Catalog:
         self._tables: dict[str, Table] = {}
         self._handles: list[_native.Handle] = []
         self.addresses: dict[str, int | None] = {}  # Of the handles, by table name.
+        self._found_in = 0  # The epoch of the lists that loops ask for at every step.
+        self._found: dict[tuple[str, ...], list[Table]] = {}
 
     def add(self, name: str, handle: _native.Handle) -> Table:
         dim, size = ctypes.c_uint32(), ctypes.c_uint64()
@@ -46,7 +51,7 @@ class Catalog:
         if self._tables.get(name) != table:
             self._handles.append(handle)
             self.addresses[name] = handle.pointer.value
-            self._tables[name] = table
+            self._tables[name], self._found = table, {}
         return self._tables[name]
 
     def look_up(self, name: str, timeout: float | None = None) -> Table:
@@ -81,6 +86,14 @@ class Catalog:
     def find_all(self, tables: Iterable[Table | str], timeout: float | None) -> list[Table]:
         epoch = self.epoch()
         return [self._find(table, epoch, timeout) for table in tables]
+
+    def find_named(self, names: tuple[str, ...], timeout: float | None) -> list[Table]:
+        if (epoch := self.epoch()) != self._found_in or len(self._found) > _MOST_LISTS:
+            self._found_in, self._found = epoch, {}
+        if (tables := self._found.get(names)) is None:
+            tables = [self._find(name, epoch, timeout) for name in names]
+            self._found[names] = tables
+        return tables
 
     def _find(self, table: Table | str, epoch: int, timeout: float | None) -> Table:
         name = table.name if isinstance(table, Table) else table
@@ -164,24 +177,29 @@ class Request:
         catalog: Catalog,
         tables: list[Table],
         key_shapes: list[tuple[int, ...]],
-        arrays: Sequence[Arrays | Packed],
-        places: ArrayLike,
+        arrays: Sequence[Arrays] | Packed,
+        places: Sequence[tuple[int, int, int, int]],
     ) -> None:
         """`places` has for each table the fields of a paceline_rows but the first."""
         self.catalog, self.parts = catalog, list(zip(tables, key_shapes, strict=True))
-        self._arrays, self._rows = arrays, np.empty((len(tables), 5), np.uintp)
-        self._rows[:, 0] = np.array([catalog.addresses[it.name] for it in tables], np.uintp)
-        self._rows[:, 1:] = np.reshape(places, (-1, 4))
-        self.arguments = self._rows.ctypes.data, len(tables)
+        self._arrays, self._rows = arrays, array("Q")
+        for table, place in zip(tables, places, strict=True):
+            self._rows.extend((catalog.addresses[table.name] or 0, *place))
+        self.arguments = self._rows.buffer_info()[0], len(tables)
+        self.is_packed = isinstance(arrays, Packed)
+
+    def factors(self) -> "array[float]":
+        values = self._arrays.values if isinstance(self._arrays, Packed) else ()
+        return array("f", [it.factor for it in values])
 
     def values(self) -> list[NDArray[np.float32]]:
         """With the caller's own arrays, where these are views of them, as of a memmap."""
+        assert not isinstance(self._arrays, Packed)
         arrays = [each.values for each in self._arrays if each.values is not None]
         return arrays + [
             each.given
             for each in self._arrays
-            if isinstance(each, Arrays)
-            and isinstance(each.given, np.ndarray)
+            if isinstance(each.given, np.ndarray)
             and each.given is not each.values
             and np.may_share_memory(each.given, each.values)
         ]
@@ -210,9 +228,8 @@ class Request:
         convert: Callable[[Table, Any], Arrays],
     ) -> "Request":
         if isinstance(given, Packed):
-            tables = catalog.find_all(given.tables, timeout)
-            places = given.places([it.dim for it in tables], [it.size for it in tables])
-            return cls(catalog, tables, [(count,) for count in given.counts], [given], places)
+            tables = catalog.find_named(tuple(given.tables), timeout)
+            return cls(catalog, tables, list(zip(given.counts)), given, given.places())
         if not isinstance(given, Mapping):
             raise InvalidArgument(f"expected a dict keyed by table, not {type(given).__name__}")
         tables = catalog.find_all(given, timeout)

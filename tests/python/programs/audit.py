@@ -15,7 +15,7 @@ import numpy as np
 import torch
 
 import paceline
-from paceline._packed import Packed
+from paceline._packed import Packed, Values
 
 TABLE = "audit"
 
@@ -98,7 +98,7 @@ def _with_row(updates, number):
     keys, one = np.int64([number]), np.float32([1])
     if not isinstance(updates, Packed):
         return {**(updates or {}), TABLE: (keys, one)}
-    values = one if updates.values is None else np.append(updates.values, one)
+    values = [*updates.values, Values(one.ctypes.data, 1, 1, one)]
     return Packed.join([updates, Packed.of([TABLE], [keys])])._replace(values=values)
 
 

@@ -10,6 +10,8 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from paceline._packed import Values
+
 Floats = NDArray[np.float32]
 Kind = tuple[torch.device, torch.dtype]
 
@@ -23,15 +25,20 @@ def to_host(tensors: Sequence[Tensor]) -> list[Floats]:
     return arrays_on_host([it if it.dtype == torch.float32 else it.float() for it in tensors])
 
 
-def joined_on_host(tensors: Sequence[Tensor], factors: Sequence[float]) -> Floats:
-    """Each times its factor, in one new array."""
-    arrays = to_host(tensors)
-    joined, start = np.empty(sum(each.size for each in arrays), np.float32), 0
-    with np.errstate(over="ignore"):  # The library refuses the infinities that result.
-        for array, factor in zip(arrays, factors, strict=True):
-            np.multiply(array, factor, out=joined[start : start + array.size].reshape(array.shape))
-            start += array.size
-    return joined
+def to_push(tensors: Sequence[Tensor], factors: Sequence[float]) -> list[Values]:
+    floats = on_host([it if it.dtype == torch.float32 else it.float() for it in tensors])
+    pairs = zip(map(Tensor.contiguous, floats), factors, strict=True)
+    return [Values(it.data_ptr(), it.numel(), factor, it) for it, factor in pairs]
+
+
+def copy_of(tensor: Tensor, may_share: bool = True) -> Tensor:
+    """On the host, PyTorch shares the memory until either is written, in whatever way."""
+    tensor = tensor.detach() if tensor.requires_grad else tensor
+    if may_share and tensor.is_contiguous() and tensor.is_cpu and not tensor.is_neg():
+        memory = tensor.untyped_storage()  # One that NumPy sees is not resizable.
+        if memory.resizable() and memory.nbytes() == tensor.nbytes and not tensor.is_pinned():
+            return torch._lazy_clone(tensor)
+    return tensor.clone(memory_format=torch.contiguous_format)
 
 
 def arrays_on_host(tensors: Sequence[Tensor]) -> list[NDArray[Any]]:
@@ -118,4 +125,10 @@ def _places_by_kind(kinds: Iterable[tuple[int, Kind]]) -> dict[Kind, list[int]]:
 def _have_same_bytes(one: Tensor, other: Tensor) -> bool:
     if not (one.is_contiguous() and other.is_contiguous()):
         one, other = one.detach().contiguous(), other.detach().contiguous()
-    return not one.nbytes or not _memcmp(one.data_ptr(), other.data_ptr(), one.nbytes)
+    first, second = _address_of(one), _address_of(other)
+    return not one.nbytes or first == second or not _memcmp(first, second, one.nbytes)
+
+
+def _address_of(tensor: Tensor) -> int:
+    """data_ptr() would count as a write."""
+    return int(torch._C._data_address(tensor) + tensor.storage_offset() * tensor.itemsize)  # type: ignore[attr-defined]

@@ -21,6 +21,7 @@ from paceline._packed import Packed
 from paceline.torch.tables.cuts import Cut, Search
 from paceline.torch.tables.devices import arrays_on_host
 from paceline.torch.tables.lookups import Lookup
+from paceline.torch.tables.pooling import Found
 
 _ID_TYPES = frozenset(
     {torch.int64, torch.uint64, torch.int32, torch.int16, torch.uint8, torch.float32, torch.float64}
@@ -58,7 +59,7 @@ class Forecast:
         self._recipe = Recipe()
         self._inputs: list[Any] | None = None  # Of the call in progress.
         self._made: list[Lookup] = []
-        self._ready: dict[int, list[tuple[Lookup, list[Tensor]]]] = {}  # By their Rows' id.
+        self._ready: dict[int, list[tuple[Lookup, list[Found]]]] = {}  # By their Rows' id.
         self._missed = False
         self._wrong_calls = 0
         self._taking = threading.Lock()  # A model may run its parts in several threads.
@@ -69,7 +70,7 @@ class Forecast:
         self._made, self._ready, self._missed = [], {}, False
         return self._recipe.lookups_for(self._inputs)
 
-    def hold(self, lookups: Sequence[Lookup], rows: Sequence[list[Tensor]]) -> None:
+    def hold(self, lookups: Sequence[Lookup], rows: Sequence[list[Found]]) -> None:
         for each in zip(lookups, rows, strict=True):
             self._ready.setdefault(id(each[0].rows), []).append(each)
 
@@ -77,7 +78,7 @@ class Forecast:
         """For another version. After Ctrl-C in a call, PyTorch runs no hook that would end()."""
         self._ready = {}
 
-    def take(self, lookup: Lookup) -> list[Tensor] | None:
+    def take(self, lookup: Lookup) -> list[Found] | None:
         if self._inputs is None or not lookup.ids.tables:
             return None
         self._made.append(lookup)
@@ -104,7 +105,7 @@ class Forecast:
 
 def _are_alike(one: Lookup, other: Lookup) -> bool:
     same_form = one.padding == other.padding and one.ids[:2] == other.ids[:2]
-    return same_form and one.ids.keys.tobytes() == other.ids.keys.tobytes()
+    return same_form and np.array_equal(one.ids.keys, other.ids.keys)
 
 
 def inputs_in(value: Any) -> list[Any]:

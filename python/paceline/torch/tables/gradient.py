@@ -24,14 +24,9 @@ class Part(NamedTuple):
     values: Tensor  # A row for each.
 
 
-def are_many(floats: Iterable[int]) -> bool:
-    """The library merges repeated ids faster, but they would count towards its limit on a step."""
-    return sum(floats) > _MANY_FLOATS
-
-
 def parts_to_push(parts: Sequence[tuple[Part, float]]) -> list[tuple[Part, float]]:
-    """Each has a factor. If they are many, they are summed so that each key comes once."""
-    if not are_many(it.values.numel() for it, _ in parts):
+    """Each has a factor. The library sums repeats faster, but they count towards its limit."""
+    if sum(it.values.numel() for it, _ in parts) <= _MANY_FLOATS:
         return list(parts)
     return [(it, 1.0) for it in _summed(parts, torch.float32).values()]
 

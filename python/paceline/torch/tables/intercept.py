@@ -40,9 +40,13 @@ def plain() -> AbstractContextManager[None]:
     return torch._C.DisableTorchFunctionSubclass()
 
 
-@contextmanager
-def outside_modes() -> Iterator[None]:
+def outside_modes() -> AbstractContextManager[None]:
     """For tensors that are kept. Those of inference_mode() or of torch.func could not be used."""
+    return _outside_inference() if torch.is_inference_mode_enabled() else outside_transforms()
+
+
+@contextmanager
+def _outside_inference() -> Iterator[None]:
     has_grad = torch.is_grad_enabled()
     with torch.inference_mode(False), torch.set_grad_enabled(has_grad), outside_transforms():
         yield

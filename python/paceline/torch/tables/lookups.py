@@ -1,25 +1,38 @@
 """Turns the rows that were read into tensors whose gradients go back to their tables."""
 
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from itertools import islice
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
 from paceline._errors import InvalidArgument
-from paceline._packed import Packed
-from paceline.torch.tables.devices import Floats, Kind, arrays_on_host, moved_like, to_devices
-from paceline.torch.tables.gradient import Part, are_many
+from paceline._packed import Packed, numbered
+from paceline.torch.tables.devices import (
+    Floats,
+    Kind,
+    arrays_on_host,
+    copy_of,
+    moved_like,
+    to_devices,
+)
+from paceline.torch.tables.distinct import Distinct
+from paceline.torch.tables.gradient import Part
 from paceline.torch.tables.intercept import plain, refuse_tracing, uncompiled
+from paceline.torch.tables.pooling import Found
 from paceline.torch.tables.rows import Rows
 
 Read = Callable[[Packed], Mapping[Any, Floats]]
 
+_MANY_FLOATS = 2**16  # In one table. Below that, the library merges repeated ids at less cost.
+
 
 class Lookup(NamedTuple):
-    """One call of a module. Repeated ids stay, since the library reads them once and sums them."""
+    """One call of a module."""
 
     weight: Tensor
     rows: Rows
@@ -44,13 +57,13 @@ class Lookup(NamedTuple):
                 f"{self.ids.keys.max()}"
             )
 
-    def run(self) -> list[Tensor]:
-        """For each table, a matrix with a row for each id. It takes one read at most."""
+    def run(self) -> list[Found]:
+        """The rows of each table. It takes one read at most."""
         if self.rows.source is not None:
             return self.rows.source.look_up(self)
         return self.read_with(self.rows.read)
 
-    def read_with(self, read: Read) -> list[Tensor]:
+    def read_with(self, read: Read) -> list[Found]:
         """`read` is for rows that are not in this process."""
         self.require_in_range()
         return read_rows([self], read if self.rows.is_remote else self.rows.read)[0]
@@ -69,37 +82,46 @@ def require_integers(dtype: torch.dtype) -> None:
 
 
 def keys_to_read(lookups: Sequence[Lookup]) -> Packed:
-    """With each table once. If they are many, each key comes once too, in order."""
-    wanted = Packed.join([each.ids for each in lookups]).merged()
-    if not _are_many(lookups):
-        return wanted
-    return Packed.of(wanted.tables, [np.unique(keys) for keys in wanted.split()])
+    """As read_rows would ask for them."""
+    return _joined([_without_repeats(it)[0] for it in lookups])
 
 
-def read_rows(lookups: Sequence[Lookup], read: Read) -> list[list[Tensor]]:
-    """For each lookup, a matrix for each of its tables. It calls `read` once."""
-    found, matrices = read(asked := keys_to_read(lookups)), []
-    distinct = asked.by_table() if _are_many(lookups) else None
-    used = dict.fromkeys(asked.tables, 0)
+def read_rows(lookups: Sequence[Lookup], read: Read) -> list[list[Found]]:
+    """For each lookup, the rows of each of its tables. It calls `read` once."""
+    lookups, places = zip(*map(_without_repeats, lookups), strict=True)
+    found, matrices, used = read(_joined(lookups)), [], Counter[str]()
     for lookup in lookups:
-        for table, keys in zip(lookup.ids.tables, lookup.ids.split(), strict=True):
-            start = used[table]
-            used[table] = end = start + len(keys)
-            places = slice(start, end) if distinct is None else distinct[table].searchsorted(keys)
-            matrices.append(torch.from_numpy(found[table][places]))
+        for table, count in zip(lookup.ids.tables, lookup.ids.counts, strict=True):
+            rows = found[table]
+            if count < len(rows):
+                used[table] += count
+                rows = rows[used[table] - count : used[table]]
+            matrices.append(torch.from_numpy(rows))
     with plain():
-        kinds: list[Kind] = [
-            (it.weight.device, it.weight.dtype) for it in lookups for _ in it.ids.tables
-        ]
-        return _tracked(lookups, _by_lookup(lookups, to_devices(matrices, kinds)))
+        kinds: list[Kind] = []
+        for lookup in lookups:
+            kinds += [(lookup.weight.device, lookup.weight.dtype)] * len(lookup.ids.tables)
+        results: list[Any] = _tracked(lookups, _by_lookup(lookups, to_devices(matrices, kinds)))
+    for own, by_index in zip(results, places, strict=True):
+        for at, each in by_index.items():
+            own[at] = Distinct(own[at], moved_like(torch.from_numpy(each), own[at]))
+    return results
 
 
-def _are_many(lookups: Sequence[Lookup]) -> bool:
-    return are_many(
-        it.rows.dims[table] * count
-        for it in lookups
-        for table, count in zip(it.ids.tables, it.ids.counts, strict=True)
-    )
+def _without_repeats(lookup: Lookup) -> tuple[Lookup, dict[int, NDArray[np.int32]]]:
+    """In the tables that have many ids. For each of those, by index, it gives the ids' places."""
+    ids, dims = lookup.ids, lookup.rows.dims
+    many = [at for at, it in enumerate(ids.tables) if ids.counts[at] * dims[it] > _MANY_FLOATS]
+    if not many:
+        return lookup, {}
+    keys, places = ids.split(), {}
+    for at in many:
+        keys[at], places[at] = numbered(keys[at])
+    return lookup._replace(ids=Packed.of(ids.tables, keys)), places
+
+
+def _joined(lookups: Sequence[Lookup]) -> Packed:
+    return Packed.join([each.ids for each in lookups]).merged()
 
 
 def _by_lookup(lookups: Sequence[Lookup], matrices: Sequence[Any]) -> list[list[Any]]:
@@ -156,7 +178,7 @@ def _parts(lookup: Lookup, gradients: Sequence[Tensor | None]) -> Iterator[Part]
         if values is None:
             continue
         if lookup.padding is None:
-            yield Part(table, keys, values.detach().clone(memory_format=torch.contiguous_format))
+            yield Part(table, keys, copy_of(values))
         else:
             kept = np.flatnonzero(keys != lookup.padding)
             places = moved_like(torch.from_numpy(kept), values)

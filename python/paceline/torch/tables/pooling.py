@@ -7,16 +7,24 @@ from torch.nn import functional
 
 from paceline._packed import Keys
 from paceline.torch.tables.devices import moved_like
+from paceline.torch.tables.distinct import Distinct
+
+Found = Tensor | Distinct  # A tensor has a row for each id.
 
 is_for_onnx = False  # Its exporter makes a loop of embedding_bag, which is a hundred times as slow.
 
 
-def shaped(rows: Tensor, ids: Tensor) -> Tensor:
+def each_row(found: Found) -> Tensor:
+    return found.summed(None) if isinstance(found, Distinct) else found
+
+
+def shaped(found: Found, ids: Tensor) -> Tensor:
+    rows = each_row(found)
     return rows if ids.dim() == 1 else rows.view(*ids.shape, rows.shape[1])
 
 
 def pooled(
-    rows: Tensor,
+    found: Found,
     ids: Tensor,
     padding: int | None,
     mode: str,
@@ -25,6 +33,13 @@ def pooled(
     include_last_offset: bool,
 ) -> Tensor:
     """As functional.embedding_bag, whose padding_idx would tie an export to one batch size."""
+    is_sum = mode != "max" and padding is None and weights is None
+    if isinstance(found, Distinct) and is_sum:
+        bounds = _bounds(ids, offsets, include_last_offset)
+        if bounds is not None:
+            sums = found.summed(bounds)
+            return sums if mode == "sum" else sums / bounds.diff().clamp(min=1).to(sums)[:, None]
+    rows = each_row(found)
 
     def pool(rows: Tensor, mode: str) -> Tensor:
         is_plain = offsets is None and weights is None and mode in ("sum", "mean")
@@ -68,6 +83,17 @@ def _scattered(rows: Tensor, offsets: Tensor, mode: str) -> Tensor:
         return (zeros - torch.inf).scatter_reduce(0, bags, rows, "amax")[1:].where(sizes > 0, 0)
     sums = zeros.scatter_add(0, bags, rows)[1:]
     return sums if mode == "sum" else sums / sizes.clamp(min=1).to(rows.dtype)
+
+
+def _bounds(ids: Tensor, offsets: Tensor | None, has_last: bool) -> Tensor | None:
+    """Where the bags begin, and the last one ends. None for forms that PyTorch must judge."""
+    if offsets is None:
+        return torch.arange(len(ids) + 1, device="cpu") * ids.shape[1] if ids.dim() == 2 else None
+    if ids.dim() != 1 or offsets.dim() != 1 or offsets.is_floating_point() or not len(offsets):
+        return None
+    bounds = offsets.cpu() if has_last else functional.pad(offsets.cpu(), (0, 1), value=len(ids))
+    is_whole = bounds[0] == 0 and bounds[-1] == len(ids)
+    return bounds if is_whole and bounds.diff().min() >= 0 else None
 
 
 def with_gradient_by_frequency(rows: Tensor, keys: Keys) -> Tensor:

@@ -1,11 +1,11 @@
 """Gets the rows for a call of a model with one read, where its ids can be foretold."""
 
 import torch
-from torch import Tensor
 
 from paceline.torch.tables.forecast import Forecast
 from paceline.torch.tables.intercept import refuse_tracing
 from paceline.torch.tables.lookups import Lookup, Read, read_rows
+from paceline.torch.tables.pooling import Found
 
 
 class Reads:
@@ -22,6 +22,6 @@ class Reads:
     def end_call(self, *_: object) -> None:
         self.forecast.end()
 
-    def look_up(self, lookup: Lookup) -> list[Tensor]:
+    def look_up(self, lookup: Lookup) -> list[Found]:
         foretold = self.forecast.take(lookup) if lookup.rows.is_remote else None
         return foretold or lookup.read_with(self._read)

@@ -34,6 +34,7 @@ if TYPE_CHECKING:
     from paceline.torch.tables.gradient import Part
     from paceline.torch.tables.lookups import Lookup
     from paceline.torch.tables.portable import Index
+    from paceline.torch.tables.pooling import Found
 
 MAX_WHOLE = 2**28  # The most weights of a table that is read whole, if no worker ever held it.
 
@@ -57,7 +58,7 @@ class Source(Protocol):
     def is_copying(self) -> bool:
         """Whether a state_dict() is being made."""
 
-    def look_up(self, lookup: "Lookup") -> list[Tensor]: ...
+    def look_up(self, lookup: "Lookup") -> list["Found"]: ...
 
     def reading(self) -> AbstractContextManager[Any]:
         """Gives a saved version, with read() and keys(). Outside a step it is the model's."""

@@ -1,0 +1,62 @@
+// For lookups in which ids repeat, so that only the distinct rows are read, held and pushed.
+#include <algorithm>
+
+#include "client/c_api/handles.h"
+#include "core/model/key_numbering.h"
+#include "core/model/vectorize.h"
+
+namespace pl = paceline;
+using pl::c_api::Guard;
+
+namespace {
+
+// It does not saturate, since a loss scaler must see an overflow.
+inline void AddRow(const float* __restrict row, size_t dim, float* __restrict sum) {
+  for (size_t i = 0; i < dim; ++i) sum[i] += row[i];
+}
+
+PACELINE_VECTORIZED void AddBags(const paceline_bags& bags, const float* rows, size_t stride,
+                                 size_t dim, float* sums) {
+  for (size_t bag = 0, at = 0; bag < bags.count; ++bag) {
+    const size_t end = bags.ends == nullptr ? bag + 1 : bags.ends[bag];
+    for (; at < end; ++at) {
+      if (at + pl::kPrefetchRows < bags.place_count)
+        pl::PrefetchRow(sums + bags.places[at + pl::kPrefetchRows] * dim, dim);
+      AddRow(rows + bag * stride, dim, sums + bags.places[at] * dim);
+    }
+  }
+}
+
+bool IsWithin(const paceline_bags& bags, size_t sum_count) {
+  uint32_t highest = 0;
+  for (const uint32_t place : std::span(bags.places, bags.place_count))
+    highest = std::max(highest, place);
+  if (bags.place_count > 0 && highest >= sum_count) return false;
+  if (bags.ends == nullptr) return bags.count == bags.place_count;
+  const std::span ends(bags.ends, bags.count);
+  return std::ranges::is_sorted(ends) && (ends.empty() || ends.back() <= bags.place_count);
+}
+
+}  // namespace
+
+paceline_result paceline_number_keys(const uint64_t* keys, size_t count, uint32_t* places,
+                                     uint64_t* distinct, size_t* distinct_count) {
+  return Guard([&] {
+    if (count > pl::kFresh / 2) throw pl::InvalidArgument("a lookup takes at most 2^30 ids");
+    pl::KeyNumbering numbering(count);
+    numbering.Number({keys, count}, places);
+    for (uint32_t& place : std::span(places, count)) place &= ~pl::kFresh;
+    std::ranges::copy(numbering.keys(), distinct);
+    *distinct_count = numbering.keys().size();
+  });
+}
+
+paceline_result paceline_sum_bags(const paceline_bags* bags, const float* rows, size_t stride,
+                                  size_t dim, float* sums, size_t sum_count) {
+  return Guard([&] {
+    if (!IsWithin(*bags, sum_count))
+      throw pl::InvalidArgument("the bags' offsets must ascend, and stay within their ids");
+    std::fill_n(sums, sum_count * dim, 0.0F);
+    AddBags(*bags, rows, stride, dim, sums);
+  });
+}
