@@ -50,7 +50,9 @@ def numpy_steps(
     distinct = [{name: np.unique(ids) for name, ids in batch.items()} for batch in batches]
     tower = np.ones(options.tower, np.float32)
     rows = np.ones((options.examples * max(BAGS), DIM), np.float32)
-    for step, keys in worker.steps(itertools.cycle(distinct), prefetch=None if options.exact else dict):
+    for step, keys in worker.steps(
+        itertools.cycle(distinct), prefetch=None if options.exact else dict
+    ):
         step.read({"tower": None, **keys}, preview=not options.exact)
         time.sleep(options.compute)
         gradients = {name: (it, rows[: len(it)]) for name, it in keys.items()}

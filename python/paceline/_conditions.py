@@ -74,7 +74,10 @@ def _assign_if(
 
 @contextmanager
 def declaring_since(worker: Worker, version: int) -> Iterator[None]:
-    """Within it, the worker creates no table if the job was rolled back after that version."""
+    """Within it, the worker creates no table if the job was rolled back after that version.
+
+    A table that it knows is declared with no question to the job, so call tables() first.
+    """
     since = ctypes.c_uint64(version)
     try:
         _native.call("worker_declare_since", worker._handle.pointer, ctypes.byref(since))

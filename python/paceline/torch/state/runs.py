@@ -3,6 +3,7 @@
 import dataclasses
 import hashlib
 from contextlib import suppress
+from functools import partial
 from typing import Any, NamedTuple
 
 import paceline
@@ -48,14 +49,8 @@ class Run:
 
     def require_same(self, name: str, settings: dict[str, Any]) -> None:
         """All launches and workers must bring the same settings to one name."""
-        first = self._records.put_once(self.scoped(f"settings of {name}"), settings)
-        if other := [key for key in first | settings if first.get(key) != settings.get(key)]:
-            raise InvalidArgument(
-                f"{name} began with {other[0]} {first.get(other[0])}, and this worker has "
-                f"{settings.get(other[0])}. To go on, launch it as it began, and change the rate "
-                "with `paceline lr`. For other settings, write Optimizer(..., run=NEW_NAME, "
-                "takes_over=True), and to go on in a pass also Pass(..., if_begun='continue')"
-            )
+        check = partial(_require_same, name, settings)
+        self._records.put_once(self.scoped(f"settings of {name}"), settings, check)
 
     # Turns.
 
@@ -73,7 +68,7 @@ class Run:
     def keep_turn(self) -> None:
         """Again as the script goes on, since another run may have taken this worker for dead."""
         records, own = self._records, _record_of(self.name)
-        while not (self._has_turn() and self._has_joined()):
+        while not self._is_in_turn():
             records.change([_TURN, own, *_LISTS], self._taking_turn)
             records.change([self._list], self._joining, [_TURN, own])
         if not (self.resume or self._is_first_launch(f"launch of {self._owner}")):
@@ -90,9 +85,13 @@ class Run:
         found = self._records.get(_TURN)
         return None if found is None else _Turn(**found)
 
-    def _has_turn(self) -> bool:
+    def _is_in_turn(self) -> bool:
+        found = self._records.get_each([_TURN, _record_of(self.name), self._list])
+        return self._has_turn(found) and self._session in found.get(self._list, [])
+
+    def _has_turn(self, found: dict[str, Any] | None = None) -> bool:
         own = _record_of(self.name)
-        found = self._records.get_each([_TURN, own])
+        found = found or self._records.get_each([_TURN, own])
         run, resume = found.get(_TURN, {}).get("run"), found.get(own, {}).get("resume")
         return (run, resume) == (self.name, self.resume)
 
@@ -249,7 +248,10 @@ class Run:
         # Asked first, since a worker of this run writes the records before it takes a step.
         has_steps = records.worker._pass_count(given.name, records.timeout).saved > 0
 
+        name = given.name
+
         def plan() -> list[Atom]:
+            nonlocal name
             found, name = records.get(latest), records.get(record)
             if name is None:  # One that has no record yet is from before the job had runs.
                 last = found or ({"run": "", "name": given.name} if has_steps else None)
@@ -258,8 +260,6 @@ class Run:
             return [] if found == own else records.atoms(record, name) + records.atoms(latest, own)
 
         records.change([record, latest], plan)
-        if (name := records.get(record)) is None:
-            raise records.rolled_back(label)
         return dataclasses.replace(given, name=name)
 
     def _name_after(self, latest: dict[str, str], given: paceline.Pass) -> str:
@@ -273,6 +273,16 @@ class Run:
             )
         name = f"{given.name} of {_label(self.name)}".encode()
         return name.decode() if len(name) <= _MOST_NAME_BYTES else hashlib.sha256(name).hexdigest()
+
+
+def _require_same(name: str, settings: dict[str, Any], first: dict[str, Any]) -> None:
+    if other := [key for key in first | settings if first.get(key) != settings.get(key)]:
+        raise InvalidArgument(
+            f"{name} began with {other[0]} {first.get(other[0])}, and this worker has "
+            f"{settings.get(other[0])}. To go on, launch it as it began, and change the rate "
+            "with `paceline lr`. For other settings, write Optimizer(..., run=NEW_NAME, "
+            "takes_over=True), and to go on in a pass also Pass(..., if_begun='continue')"
+        )
 
 
 def _scoped(name: str, run: str) -> str:

@@ -5,11 +5,12 @@ are nearly always cut from the model's inputs, in the same way each time. A fore
 a lookup takes its rows only if it has the very same ids.
 """
 
+import copy
 import sys
 import threading
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from itertools import compress, takewhile
+from itertools import compress, pairwise, takewhile
 from typing import Any
 
 import numpy as np
@@ -119,6 +120,10 @@ def inputs_in(value: Any) -> list[Any]:
         return inputs_in(list(value.values()))
     if isinstance(value, list | tuple):  # One of numbers or of lines may be long.
         return [it for each in value if type(each) not in _PLAIN for it in inputs_in(each)]
+    if hasattr(type(value), "offset_per_key"):
+        # TorchRec's KeyedJaggedTensor caches what it is asked, and the model may yet change it.
+        ends, ids = copy.copy(value).offset_per_key(), value.values()
+        return inputs_in([ids[start:end] for start, end in pairwise(ends)])
     if hasattr(value, "__dataclass_fields__"):
         return inputs_in([getattr(value, name, None) for name in value.__dataclass_fields__])
     if (arrow := sys.modules.get("pyarrow")) and isinstance(value, arrow.Table):

@@ -33,8 +33,8 @@ from paceline.torch.tables.old_copies import Copy, OldCopies
 if TYPE_CHECKING:
     from paceline.torch.tables.gradient import Part
     from paceline.torch.tables.lookups import Lookup
-    from paceline.torch.tables.portable import Index
     from paceline.torch.tables.pooling import Found
+    from paceline.torch.tables.portable import Index
 
 MAX_WHOLE = 2**28  # The most weights of a table that is read whole, if no worker ever held it.
 
