@@ -1,14 +1,11 @@
 """Reads and pushes of many tables that cost next to no Python for each."""
 
-import ctypes
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import accumulate, chain, pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-
-from paceline import _native
 
 Keys = NDArray[np.int64]
 
@@ -57,18 +54,17 @@ class Packed(NamedTuple):
             np.concatenate([_NO_KEYS, *(each.keys for each in parts)]),
         )
 
-    def places(self) -> list[tuple[int, int, int, int]]:
-        """For each table, the address and the size of its keys, and of its values."""
+    def places(self) -> list[Sequence[int]]:
+        """The addresses and the sizes of the tables' keys, and of their values if they have any."""
         assert sum(self.counts) == self.keys.size
-        first, values = (
-            self.keys.ctypes.data,
-            self.values or [Values(0, 0, 1, None)] * len(self.counts),
-        )
-        starts = accumulate(self.counts, initial=0)
-        return [
-            (first + 8 * start, count, it.address, it.size)
-            for start, count, it in zip(starts, self.counts, values, strict=False)
-        ]
+        starts = list(accumulate([8 * it for it in self.counts], initial=self.keys.ctypes.data))
+        return [starts[:-1], self.counts, *list(zip(*self.values, strict=True))[:2]]
+
+    def is_same(self, other: "Packed") -> bool:
+        """Of their keys. Those of two batches mostly differ at once."""
+        if self[:2] != other[:2] or self.keys[:64].tobytes() != other.keys[:64].tobytes():
+            return False
+        return np.array_equal(self.keys, other.keys)
 
     def split(self) -> list[Keys]:
         return [self.keys[start:end] for start, end in pairwise(accumulate([0, *self.counts]))]
@@ -85,11 +81,3 @@ class Packed(NamedTuple):
             return self
         by_table = self.by_table()
         return Packed.of(list(by_table), list(by_table.values()))
-
-
-def numbered(keys: Keys) -> tuple[Keys, NDArray[np.int32]]:
-    """Those that are distinct, and each key's place among them."""
-    distinct, places, count = np.empty_like(keys), np.empty(keys.size, np.int32), ctypes.c_size_t()
-    results = places.ctypes.data, distinct.ctypes.data, ctypes.byref(count)
-    _native.call("number_keys", keys.ctypes.data, keys.size, *results)
-    return distinct[: count.value], places

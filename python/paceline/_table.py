@@ -178,13 +178,15 @@ class Request:
         tables: list[Table],
         key_shapes: list[tuple[int, ...]],
         arrays: Sequence[Arrays] | Packed,
-        places: Sequence[tuple[int, int, int, int]],
+        places: Iterable[Sequence[int]],
     ) -> None:
-        """`places` has for each table the fields of a paceline_rows but the first."""
+        """`places` has a column for each field of a paceline_rows but the first."""
         self.catalog, self.parts = catalog, list(zip(tables, key_shapes, strict=True))
-        self._arrays, self._rows = arrays, array("Q")
-        for table, place in zip(tables, places, strict=True):
-            self._rows.extend((catalog.addresses[table.name] or 0, *place))
+        fields: list[Any] = [0] * (5 * len(tables))
+        fields[::5] = [catalog.addresses[it.name] for it in tables]
+        for at, column in enumerate(places, 1):
+            fields[at::5] = column
+        self._arrays, self._rows = arrays, array("Q", fields)
         self.arguments = self._rows.buffer_info()[0], len(tables)
         self.is_packed = isinstance(arrays, Packed)
 
@@ -235,4 +237,5 @@ class Request:
         tables = catalog.find_all(given, timeout)
         arrays = list(map(convert, tables, given.values()))
         shapes = [() if each.keys is None else each.keys.shape for each in arrays]
-        return cls(catalog, tables, shapes, arrays, [each.places() for each in arrays])
+        places = zip(*map(Arrays.places, arrays), strict=True)
+        return cls(catalog, tables, shapes, arrays, places)

@@ -10,18 +10,24 @@ using pl::c_api::Guard;
 
 namespace {
 
-// It does not saturate, since a loss scaler must see an overflow.
+// It does not saturate, since a loss scaler must see an overflow. Pieces of a fixed size spare a
+// narrow row the tests of a vector loop, which cost more than its sum.
 inline void AddRow(const float* __restrict row, size_t dim, float* __restrict sum) {
-  for (size_t i = 0; i < dim; ++i) sum[i] += row[i];
+  constexpr size_t kPiece = 8;
+  size_t done = 0;
+  for (; done + kPiece <= dim; done += kPiece) {
+    for (size_t i = 0; i < kPiece; ++i) sum[done + i] += row[done + i];
+  }
+  for (; done < dim; ++done) sum[done] += row[done];
 }
 
-PACELINE_VECTORIZED void AddBags(const paceline_bags& bags, const float* rows, size_t stride,
-                                 size_t dim, float* sums) {
+PACELINE_VECTORIZED void AddBags(paceline_bags bags, const float* rows, size_t stride, size_t dim,
+                                 float* sums) {
+  constexpr size_t kAhead = 4 * pl::kPrefetchRows;  // Most of them are in the cache.
   for (size_t bag = 0, at = 0; bag < bags.count; ++bag) {
     const size_t end = bags.ends == nullptr ? bag + 1 : bags.ends[bag];
     for (; at < end; ++at) {
-      if (at + pl::kPrefetchRows < bags.place_count)
-        pl::PrefetchRow(sums + bags.places[at + pl::kPrefetchRows] * dim, dim);
+      __builtin_prefetch(sums + bags.places[std::min(at + kAhead, bags.place_count - 1)] * dim);
       AddRow(rows + bag * stride, dim, sums + bags.places[at] * dim);
     }
   }
@@ -43,7 +49,7 @@ paceline_result paceline_number_keys(const uint64_t* keys, size_t count, uint32_
                                      uint64_t* distinct, size_t* distinct_count) {
   return Guard([&] {
     if (count > pl::kFresh / 2) throw pl::InvalidArgument("a lookup takes at most 2^30 ids");
-    pl::KeyNumbering numbering(count);
+    pl::KeyNumbering numbering(count / 3 + 1);  // It grows, and a small one fits the cache.
     numbering.Number({keys, count}, places);
     for (uint32_t& place : std::span(places, count)) place &= ~pl::kFresh;
     std::ranges::copy(numbering.keys(), distinct);

@@ -10,7 +10,8 @@ from torch import nn
 from torch.testing import assert_close
 
 import paceline
-from paceline import _native
+import paceline.torch as pt
+from paceline import _native, _repeats
 
 IDS = torch.randint(50, (600, 10), generator=torch.Generator().manual_seed(0))
 FLAT, DIM = IDS.flatten(), 12
@@ -75,6 +76,24 @@ def test_only_distinct_rows_are_read_and_pushed(worker, monkeypatch):
     assert max(counts) == 50
     with torch.no_grad():
         assert_close(model(IDS), model.weight.detach()[IDS].mean(1))
+
+
+def test_ids_that_were_fetched_early_are_numbered_once(worker, monkeypatch):
+    def script(model, optimizer):
+        is_ours = isinstance(optimizer, pt.Optimizer)
+        for ids in optimizer.steps(batches, prefetch=True) if is_ours else batches:
+            optimizer.zero_grad()
+            model(ids).sin().mean().backward()
+            optimizer.step()
+
+    def spy(keys):
+        numbered.append(keys[0])
+        return number(keys)
+
+    batches, numbered, number = [(IDS + it) % 50 for it in range(8)], [], _repeats._numbered
+    monkeypatch.setattr(_repeats, "_numbered", spy)
+    assert_alike(worker, nn.EmbeddingBag(50, DIM), script)
+    assert numbered == [it[0, 0] for it in batches]
 
 
 def test_an_overflow_in_a_sum_is_not_hidden(worker):

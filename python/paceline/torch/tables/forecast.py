@@ -105,8 +105,7 @@ class Forecast:
 
 
 def _are_alike(one: Lookup, other: Lookup) -> bool:
-    same_form = one.padding == other.padding and one.ids[:2] == other.ids[:2]
-    return same_form and np.array_equal(one.ids.keys, other.ids.keys)
+    return one.padding == other.padding and one.ids.is_same(other.ids)
 
 
 def inputs_in(value: Any) -> list[Any]:

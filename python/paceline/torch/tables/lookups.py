@@ -7,11 +7,11 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch import Tensor
 
 from paceline._errors import InvalidArgument
-from paceline._packed import Packed, numbered
+from paceline._packed import Packed
+from paceline._repeats import Numbered, without_repeats
 from paceline.torch.tables.devices import (
     Floats,
     Kind,
@@ -27,8 +27,6 @@ from paceline.torch.tables.pooling import Found
 from paceline.torch.tables.rows import Rows
 
 Read = Callable[[Packed], Mapping[Any, Floats]]
-
-_MANY_FLOATS = 2**16  # In one table. Below that, the library merges repeated ids at less cost.
 
 
 class Lookup(NamedTuple):
@@ -57,6 +55,9 @@ class Lookup(NamedTuple):
                 f"{self.ids.keys.max()}"
             )
 
+    def numbered(self, is_early: bool = False) -> Numbered:
+        return without_repeats(self.ids, self.rows.dims, self.rows, is_early)
+
     def run(self) -> list[Found]:
         """The rows of each table. It takes one read at most."""
         if self.rows.source is not None:
@@ -83,13 +84,14 @@ def require_integers(dtype: torch.dtype) -> None:
 
 def keys_to_read(lookups: Sequence[Lookup]) -> Packed:
     """As read_rows would ask for them."""
-    return _joined([_without_repeats(it)[0] for it in lookups])
+    return _joined([it.numbered(is_early=True) for it in lookups])
 
 
 def read_rows(lookups: Sequence[Lookup], read: Read) -> list[list[Found]]:
     """For each lookup, the rows of each of its tables. It calls `read` once."""
-    lookups, places = zip(*map(_without_repeats, lookups), strict=True)
-    found, matrices, used = read(_joined(lookups)), [], Counter[str]()
+    numbered = [it.numbered() for it in lookups]
+    lookups = [it._replace(ids=new.ids) for it, new in zip(lookups, numbered, strict=True)]
+    found, matrices, used = read(_joined(numbered)), [], Counter[str]()
     for lookup in lookups:
         for table, count in zip(lookup.ids.tables, lookup.ids.counts, strict=True):
             rows = found[table]
@@ -102,25 +104,13 @@ def read_rows(lookups: Sequence[Lookup], read: Read) -> list[list[Found]]:
         for lookup in lookups:
             kinds += [(lookup.weight.device, lookup.weight.dtype)] * len(lookup.ids.tables)
         results: list[Any] = _tracked(lookups, _by_lookup(lookups, to_devices(matrices, kinds)))
-    for own, by_index in zip(results, places, strict=True):
-        for at, each in by_index.items():
+    for own, (_, places) in zip(results, numbered, strict=True):
+        for at, each in places.items():
             own[at] = Distinct(own[at], moved_like(torch.from_numpy(each), own[at]))
     return results
 
 
-def _without_repeats(lookup: Lookup) -> tuple[Lookup, dict[int, NDArray[np.int32]]]:
-    """In the tables that have many ids. For each of those, by index, it gives the ids' places."""
-    ids, dims = lookup.ids, lookup.rows.dims
-    many = [at for at, it in enumerate(ids.tables) if ids.counts[at] * dims[it] > _MANY_FLOATS]
-    if not many:
-        return lookup, {}
-    keys, places = ids.split(), {}
-    for at in many:
-        keys[at], places[at] = numbered(keys[at])
-    return lookup._replace(ids=Packed.of(ids.tables, keys)), places
-
-
-def _joined(lookups: Sequence[Lookup]) -> Packed:
+def _joined(lookups: Sequence[Numbered]) -> Packed:
     return Packed.join([each.ids for each in lookups]).merged()
 
 
