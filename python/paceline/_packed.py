@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 Keys = NDArray[np.int64]
 
 _NO_KEYS = np.empty(0, np.int64)
+_FEW_KEYS = 4096
 
 
 class Values(NamedTuple):
@@ -35,6 +36,8 @@ class Packed(NamedTuple):
     @classmethod
     def of(cls, tables: Sequence[str], keys: Sequence[NDArray[Any]]) -> "Packed":
         """Copies the keys. A negative one is the same 64 bits."""
+        if len(keys) == 1:  # As for each of a model's embeddings.
+            return cls(tables, [keys[0].size], keys[0].astype(np.int64, "C").ravel())
         joined = np.concatenate([_NO_KEYS, *keys], axis=None, dtype=np.int64, casting="unsafe")
         return cls(tables, [each.size for each in keys], joined)
 
@@ -62,11 +65,14 @@ class Packed(NamedTuple):
 
     def is_same(self, other: "Packed") -> bool:
         """Of their keys. Those of two batches mostly differ at once."""
-        if self[:2] != other[:2] or self.keys[:64].tobytes() != other.keys[:64].tobytes():
+        first, others = self.keys[:_FEW_KEYS].tobytes(), other.keys[:_FEW_KEYS].tobytes()
+        if self.counts != other.counts or self.tables != other.tables or first != others:
             return False
-        return np.array_equal(self.keys, other.keys)
+        return self.keys.size <= _FEW_KEYS or np.array_equal(self.keys, other.keys)
 
     def split(self) -> list[Keys]:
+        if len(self.counts) == 1:
+            return [self.keys]
         return [self.keys[start:end] for start, end in pairwise(accumulate([0, *self.counts]))]
 
     def by_table(self) -> Mapping[str, Keys]:

@@ -24,7 +24,9 @@ class Numbered(NamedTuple):
 _early: WeakKeyDictionary[object, list[tuple[Packed, Numbered]]] = WeakKeyDictionary()
 
 
-def without_repeats(ids: Packed, dims: Mapping[str, int], owner: object, is_early: bool) -> Numbered:
+def without_repeats(
+    ids: Packed, dims: Mapping[str, int], owner: object, is_early: bool
+) -> Numbered:
     many = [at for at, it in enumerate(ids.tables) if ids.counts[at] * dims[it] > MANY_FLOATS]
     if not many:
         return Numbered(ids, {})

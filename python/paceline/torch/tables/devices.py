@@ -34,7 +34,8 @@ def to_push(tensors: Sequence[Tensor], factors: Sequence[float]) -> list[Values]
 def copy_of(tensor: Tensor, may_share: bool = True) -> Tensor:
     """On the host, PyTorch shares the memory until either is written, in whatever way."""
     tensor = tensor.detach() if tensor.requires_grad else tensor
-    if may_share and tensor.is_contiguous() and tensor.is_cpu and not tensor.is_neg():
+    is_plain = type(tensor) is Tensor and tensor.is_cpu and not tensor.is_neg()
+    if may_share and is_plain and tensor.is_contiguous():
         memory = tensor.untyped_storage()  # One that NumPy sees is not resizable.
         if memory.resizable() and memory.nbytes() == tensor.nbytes and not tensor.is_pinned():
             return torch._lazy_clone(tensor)

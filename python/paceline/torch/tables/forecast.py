@@ -51,7 +51,7 @@ class Recipe:
             for lookup, cuts in self._learnt:
                 with suppress(LookupError, ValueError):
                     parts = [cut.apply(arrays[cut.source]) for cut in cuts]
-                    expected.append(lookup._replace(ids=Packed.of(lookup.ids.tables, parts)))
+                    expected.append(lookup.with_ids(Packed.of(lookup.ids.tables, parts)))
         return [each for each in expected if each.is_in_range()]
 
 

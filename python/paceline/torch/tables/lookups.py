@@ -55,6 +55,9 @@ class Lookup(NamedTuple):
                 f"{self.ids.keys.max()}"
             )
 
+    def with_ids(self, ids: Packed) -> "Lookup":
+        return self if ids is self.ids else Lookup(self.weight, self.rows, ids, self.padding)
+
     def numbered(self, is_early: bool = False) -> Numbered:
         return without_repeats(self.ids, self.rows.dims, self.rows, is_early)
 
@@ -90,7 +93,7 @@ def keys_to_read(lookups: Sequence[Lookup]) -> Packed:
 def read_rows(lookups: Sequence[Lookup], read: Read) -> list[list[Found]]:
     """For each lookup, the rows of each of its tables. It calls `read` once."""
     numbered = [it.numbered() for it in lookups]
-    lookups = [it._replace(ids=new.ids) for it, new in zip(lookups, numbered, strict=True)]
+    lookups = [it.with_ids(new.ids) for it, new in zip(lookups, numbered, strict=True)]
     found, matrices, used = read(_joined(numbered)), [], Counter[str]()
     for lookup in lookups:
         for table, count in zip(lookup.ids.tables, lookup.ids.counts, strict=True):
