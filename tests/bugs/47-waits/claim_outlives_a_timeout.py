@@ -14,7 +14,7 @@ import torch
 
 import paceline
 import paceline.torch as pt
-from paceline.torch.state.records import Claim
+from paceline._records import Claim
 
 import forks
 import verdict

@@ -18,7 +18,7 @@ from state_support import (
 )
 
 import paceline
-from paceline.torch.state import records
+from paceline import _records as records
 
 
 def reset(model, optimizer, name="reset"):

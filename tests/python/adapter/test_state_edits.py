@@ -27,7 +27,7 @@ from torch import nn
 
 import paceline
 import paceline.torch as pt
-from paceline.torch.state import records
+from paceline import _records as records
 
 # An edit outside epochs needs a run.
 launch, on_ranks, wrap = (

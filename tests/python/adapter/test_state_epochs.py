@@ -33,8 +33,8 @@ from torch.testing import assert_close
 
 import paceline
 import paceline.torch as pt
+from paceline import _records as records
 from paceline import _seats
-from paceline.torch.state import records
 from paceline.torch.state.epochs import Epochs
 
 LOSSES = [5, 4, 4.5, 4.5, 3, 3.5, 3.5, 3.5, 1]

@@ -19,8 +19,8 @@ from state_support import (
 from torch.utils.data import DataLoader
 
 import paceline
+from paceline._records import Records
 from paceline.torch.state import runs
-from paceline.torch.state.records import Records
 
 
 def script(job, run, batches=None, crash_at=None, **options):

@@ -13,7 +13,7 @@ from torch.testing import assert_close
 
 import paceline
 import paceline.torch as pt
-from paceline.torch.tables.cuts import Cut, Search
+from paceline._cuts import Cut, Search
 
 OFFSETS = torch.tensor([0, 3, 3, 4])
 

@@ -6,9 +6,9 @@ from collections.abc import Callable
 
 import paceline
 from paceline._errors import InvalidArgument
+from paceline._records import new_mark
 from paceline.torch.state.course import Course
 from paceline.torch.state.meeting import Meeting
-from paceline.torch.state.records import new_mark
 
 # By run, the loops over batches with no name that each worker has begun, with any optimizer.
 _begun: weakref.WeakKeyDictionary[paceline.Worker, Counter[str]] = weakref.WeakKeyDictionary()

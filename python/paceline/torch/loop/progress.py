@@ -13,8 +13,8 @@ import torch
 import paceline
 from paceline._errors import InvalidArgument
 from paceline._pass import PassCount
+from paceline._records import Records
 from paceline.torch.loop.plan import Plan, pass_in
-from paceline.torch.state.records import Records
 from paceline.torch.tables.gradient import Part
 
 _TABLE, _COLUMNS = "paceline.steps.v1", 256  # A float counts to 2**24, so clocks take turns.

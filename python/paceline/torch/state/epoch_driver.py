@@ -7,13 +7,13 @@ from functools import partial
 from typing import Any
 
 from paceline._errors import Error, InvalidArgument
+from paceline._records import Records
 from paceline.torch.model.pin import Pin
 from paceline.torch.state import upgrade
 from paceline.torch.state.edits import Edits, StagedEdits
 from paceline.torch.state.epoch_loop import Terms, Turns, patiently
 from paceline.torch.state.epochs import Epochs
 from paceline.torch.state.order import Order
-from paceline.torch.state.records import Records
 from paceline.torch.state.script_state import ScriptState
 from paceline.torch.state.trail import Left
 from paceline.torch.state.verdicts import Acts, Verdict

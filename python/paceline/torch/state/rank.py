@@ -6,7 +6,7 @@ import torch
 
 from paceline import _convert, _native
 from paceline._errors import InvalidArgument
-from paceline.torch.state.records import Claim, Records
+from paceline._records import Claim, Records
 
 
 def rank_of(given: int | None) -> int | None:

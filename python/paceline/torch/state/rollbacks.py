@@ -7,7 +7,7 @@ import paceline
 from paceline import _unsaved
 from paceline._conditions import Condition, assign_if
 from paceline._errors import InvalidArgument, RolledBack
-from paceline.torch.state.records import Records
+from paceline._records import Records
 
 
 @contextmanager

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import paceline
 from paceline._conditions import Atom
 from paceline._errors import InvalidArgument, Unavailable
-from paceline.torch.state.records import Records, wait_until
+from paceline._records import Records, wait_until
 
 _TURN = "turn"
 # The sessions that have joined the turn. There are many lists, so that few workers write to each.

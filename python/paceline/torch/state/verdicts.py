@@ -4,8 +4,8 @@ from typing import Any, Literal, NamedTuple
 
 from paceline._conditions import Atom
 from paceline._errors import InvalidArgument
+from paceline._records import Entries, Records, new_mark
 from paceline.torch.state.edits import Changes
-from paceline.torch.state.records import Entries, Records, new_mark
 
 
 class Acts(NamedTuple):

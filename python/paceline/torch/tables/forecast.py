@@ -18,8 +18,8 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from paceline._cuts import Cut, Search
 from paceline._packed import Packed
-from paceline.torch.tables.cuts import Cut, Search
 from paceline.torch.tables.devices import arrays_on_host
 from paceline.torch.tables.lookups import Lookup
 from paceline.torch.tables.pooling import Found
