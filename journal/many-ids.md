@@ -57,3 +57,40 @@ A step's 1.5 million ids are still numbered for its prefetch, for the search of 
 
 The adapter gives a bag a row for each of its ids, which is 96 MB a step, and a gradient as large. Pooling from the distinct rows would move a quarter of that. For the largest table, `embedding_bag` over distinct rows takes 4 ms forward,
 but PyTorch's backward takes 46 on a CPU, which is about what it would save. So it pays only with a backward of our own, or on a GPU, where it would also save three quarters of the copies to the device. That is the next thing to try.
+
+## Distinct rows, in the new adapter
+
+The adapter was then rewritten, and had none of the Python changes above. It now does what the last section proposed.
+
+In a table with over 65,536 floats to look up, the library numbers the ids, and only the distinct rows are read, moved to a device and pushed. A bag of sums or means is pooled from those by `embedding_bag`. Its backward on a CPU is ours, and adds each bag's
+gradient straight into the distinct rows. Bags with padding, weights or `max` still get a row for each id, but from the distinct ones. So the prefetch, the search of the worker's own last step, the preview and the push each handle 390,000 keys, and not 1.5 million.
+
+Three runs in turn on a quiet machine of 32 cores, with the same library, and 2 shards of 3 replicas on one disk. A run times 8 steps, or 30 of the smaller ones. A sleep stands for the compute, and nothing checks the loss.
+
+| | goodput before, % | after | script's CPU before, ms | after |
+|---|---|---|---|---|
+| 16 workers, previews and early rows | 28, 28, 27 | 38, 39, 34 | 546, 498, 585 | 256, 238, 283 |
+| 16 workers, exact | 22, 18, 26 | 30, 25, 32 | 402, 416, 424 | 192, 157, 191 |
+| 8 workers, 50 ms and 15 MB, previews and early rows | 18, 17, 18 | 20, 19, 23 | 74, 81, 82 | 63, 64, 50 |
+
+That includes [the adapter's other changes](adapter-copies.md). These three were timed alone, on a busy machine:
+
+| Change | ms of CPU |
+|---|---|
+| Ids that were numbered for the prefetch are not numbered again for the read | About 31 of a step, by the profile |
+| The numbering starts with a table for a third of the ids, and grows | 15.1 to 10.6 for 700,000 ids |
+| Rows are summed in pieces of 8 floats, and asked for further ahead | 13.0 to 5.3, likewise |
+
+**What limits each load.** One run of each, after the change:
+
+| | goodput, % | a step, ms | script's CPU, ms |
+|---|---|---|---|
+| 16 workers, exact, from NumPy with distinct ids | 26 | 1,269 | 37 |
+| 16 workers, previews, 8 shards | 40 | 831 | 204 |
+| 16 workers, previews, 4 shards in memory | 43 | 774 | 217 |
+| 8 workers, exact | 26 | 189 | 33 |
+| 8 workers, exact, from NumPy | 30 | 167 | 9 |
+| 8 workers, previews, 4 shards in memory | 27 | 183 | 45 |
+
+**Exact steps are no longer limited by Python.** NumPy's workers spend a fifth to a quarter of the adapter's CPU, and are no faster or hardly so. They wait for the servers to sum, copy, write and apply a clock's 640 or 120 MB, which then stand idle while all compute.
+That is not mended. With previews the worker's own CPU is still a third to a half of what a step loses. **The smaller steps are slower with previews than without,** on one machine: they cost the worker twice the CPU, and shorten no link.

@@ -37,7 +37,7 @@ It also means that `load` runs where the loop would have run it, and not inside 
 [The earlier entry](early-rows.md) says that in waves a worker mostly holds its next batch already. With two workers, one fetched early in 97 of 98 steps and the other in 8 of 100, and we blamed the share: it lasts only until the next commit is seen.
 So a worker that looks at its upcoming items now holds one more batch. It does so only out of lockstep, where holding ahead would change which batches share a round.
 
-That did mend a lone worker's tests, but the counts stayed uneven. The cause was another: rows come early only after a read that was previewed, and the worker that misses the quorum's wave gets none. With the two counted side by side,
+The counts stayed uneven, so what that change gains by itself is not established. The cause was another: rows come early only after a read that was previewed, and the worker that misses the quorum's wave gets none. With the two counted side by side,
 prefetches now follow previewed reads within a few steps: 72 and 72, 104 and 102, 48 and 47.
 
 ## Not measured

@@ -98,6 +98,20 @@ def test_a_loop_moves_the_scheduler_of_a_combined_optimizer(worker):
     torch.testing.assert_close(model.state_dict(), alone.state_dict())
 
 
+def test_a_step_gets_the_rows_of_all_tables_in_one_read(worker, monkeypatch):
+    model, bags = make_model()
+    optimizer = pt.Optimizer(combined(model, bags), pt.convert(model), worker)
+    clocks, read = [], paceline.Step.read
+
+    def counted(step, *arguments, **options):
+        clocks.append(step.clock)
+        return read(step, *arguments, **options)
+
+    monkeypatch.setattr(paceline.Step, "read", counted)
+    train(model, optimizer, optimizer.steps(range(3)))
+    assert clocks.count(optimizer.clock) == 1
+
+
 def test_tables_on_the_meta_device_start_as_their_configs_say(worker):
     model, bags = make_model("meta", ids=10**10)
     dense = in_backward(model, bags)
