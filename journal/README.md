@@ -10,7 +10,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The race with hundreds of workers, and with faults](race-at-size.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [The fast lane](fast-lane.md)
-- [Early rows](early-rows.md)
+- [Early rows](early-rows.md), and [with no help from the script](rows-with-no-help.md)
+- [Questions at a script's start](questions-at-the-start.md)
 - [Rounding what crosses a link](rounding.md)
 - [A step in two parts, each sent once](steps-in-two-parts.md)
 - [One sum from a host in each wave](one-sum-a-wave.md)
