@@ -98,6 +98,15 @@ TEST_P(Rotated, RowsKeepEightBitsIfAColumnIsMaskedOrFarLarger) {
   }
 }
 
+TEST_P(Rotated, RowsKeepEightBitsIfTheyDifferLittle) {
+  for (const float offset : {1.0F, 5.0F}) {
+    Floats values = Draw(size_t{500} * 16, 1);
+    for (float& value : values) value += offset;
+    EXPECT_EQ(EncodingOf(RoundSlice(Push(values, 16, GetParam()), 1)),
+              offset == 1 ? GetParam() : Encoding::kInt8);
+  }
+}
+
 TEST_P(Rotated, AServerRefusesAScaleThatCouldOverflowInAnyPiece) {
   const auto with_last_scale = [](uint16_t scale) {
     Draft draft{{.encoding = GetParam(), .shape = 80, .rows = 2, .width = 80}};

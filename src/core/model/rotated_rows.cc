@@ -6,7 +6,6 @@
 #include <array>
 #include <cmath>
 #include <cstring>
-#include <vector>
 
 #include "core/base/hash.h"
 #include "core/model/vectorize.h"
@@ -305,28 +304,6 @@ std::span<const Row> EightFrom(std::span<const Row> rows, size_t first) {
 }
 
 }  // namespace
-
-// It compares the columns' mean exponents, which no row's own size affects.
-PACELINE_VECTORIZED bool HaveEvenColumns(std::span<const float* const> rows, uint32_t width) {
-  constexpr size_t kSampleRows = 64;
-  constexpr int32_t kMostOctavesApart = 3;
-  constexpr int32_t kOctavesOfZero = 8;  // So that a few zeros, as from dropout, count for little.
-  const auto exponent_of = [](float x) { return std::bit_cast<int32_t>(x) >> kFractionBits & 255; };
-  const size_t count = std::min(kSampleRows, rows.size());
-  std::vector<int32_t> sums(width);
-  int32_t sampled = 0;
-  for (size_t i = 0; i < count; ++i) {
-    const float* row = rows[i * rows.size() / count];
-    int32_t largest = 0;
-    for (size_t at = 0; at < width; ++at) largest = std::max(largest, exponent_of(row[at]));
-    for (size_t at = 0; at < width; ++at)
-      sums[at] += std::max(exponent_of(row[at]), largest - kOctavesOfZero);
-    sampled += largest > 0 ? 1 : 0;
-  }
-  // A sample of zeros says nothing of the other rows.
-  const auto [least, most] = std::ranges::minmax(sums);
-  return sampled > 0 && most - least <= kMostOctavesApart * sampled;
-}
 
 PACELINE_VECTORIZED void EncodeRotated(RotatedRows format, std::span<const float* const> rows,
                                        uint64_t seed, std::byte* values) {

@@ -42,10 +42,6 @@ struct RotatedRows {
   }
 };
 
-// Whether the columns of these rows are within about eight times of each other in size, going by a
-// sample. A column that is always zero is not.
-bool HaveEvenColumns(std::span<const float* const> rows, uint32_t width);
-
 // Fills a section's values. The error is typically 0.11 of a piece's length in 4 bits and 0.36 in
 // 2, and is spread over all of its columns. A piece of zeros stays so.
 void EncodeRotated(RotatedRows format, std::span<const float* const> rows, uint64_t seed,

@@ -12,6 +12,7 @@
 #include "core/model/kernels.h"
 #include "core/model/key_order.h"
 #include "core/model/narrow_kernels.h"
+#include "core/model/rotation_fit.h"
 #include "core/model/vectorize.h"
 
 namespace paceline {
@@ -47,7 +48,7 @@ class Rewrite {
     header_.encoding = encoding;
     if (encoding == from[0].encoding || !IsByRow(encoding)) return;
     ListRows();
-    if (header_.is_rotated() && !HaveEvenColumns(rows_, header_.width))
+    if (header_.is_rotated() && !BearRotation(rows_, header_.width))
       header_.encoding = Encoding::kInt8;
   }
 

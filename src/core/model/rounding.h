@@ -26,8 +26,8 @@ enum class Cargo : uint8_t {
 // stay so. Gradients are rounded at random, so that the mean is right. One `seed` always gives the
 // same bytes, and each step or round needs another.
 //
-// Rows in 8 bits or fewer come out in the order of key_order.h. They keep 8 bits if their columns
-// differ much in size, since a rotation would drown the small ones.
+// Rows in 8 bits or fewer come out in the order of key_order.h. They keep 8 bits unless they pass
+// rotation_fit.h.
 Payload RoundSlice(const Payload& slice, uint64_t seed, Cargo cargo = Cargo::kPush);
 inline uint64_t SeedOf(uint64_t member, int64_t clock) { return Mix(member) + clock; }
 void RoundStep(std::span<Payload> slices, uint64_t member, int64_t clock,
