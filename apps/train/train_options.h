@@ -28,7 +28,7 @@ struct TrainOptions {
   bool catch_up = true;
   bool trim = true;
   bool preview = true;
-  Bits bits = Bits::k32;
+  Bits bits = Bits::kAuto;
   ReadPolicy reads = ReadPolicy::kAuto;
   double step_seconds = 0;  // If positive, a whole batch's compute is padded to last this long.
   SlowSpellOptions spells{.share = 0};

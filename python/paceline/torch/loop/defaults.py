@@ -7,7 +7,7 @@ from paceline._errors import InvalidArgument
 
 ClipNorm = _convert.ClipNorm | Literal["default"]
 
-_BITS: _convert.Bits = 32
+_BITS: _convert.Bits = "auto"  # See journal/narrow-rows.md.
 _LARGE_CLOCK = 65_536  # Examples. See journal/default-clip.md.
 
 
