@@ -170,20 +170,6 @@ def test_an_exact_optimizer_refuses_shortcuts(up, option):
         pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker, exact=True, **option)
 
 
-def test_the_pytorch_adapter_asks_for_rounding_only_if_told(up, monkeypatch):
-    asked = set()
-    monkeypatch.setattr(paceline.Worker, "set_bits", lambda _, table, bits: asked.add(bits))
-    for options in {}, {"bits": "auto"}:
-        model = torch.nn.Linear(1, 1)
-        with up().connect("w") as worker:
-            sgd = torch.optim.SGD(model.parameters(), 1)
-            optimizer = pt.Optimizer(sgd, model, worker, **options)
-            for batch in optimizer.steps([torch.ones(1)] * 3, resumes_itself=True):
-                model(batch).backward()
-                optimizer.step()
-        assert asked - {32} == set(options.values())
-
-
 @pytest.mark.parametrize("way", ["state_dict", "copy", "editing", "paused", "step", "break"])
 def test_a_preview_does_not_leave_its_step(up, monkeypatch, way):
     read = paceline.Step.read

@@ -63,9 +63,9 @@ def test_a_fleet_on_links_rounds_unless_it_is_exact(up, options, seen):
     with cluster.connect("partner"), paceline.connect(as_over_links(cluster), name="far") as worker:
         sgd = torch.optim.SGD(model.parameters(), lr=1e-9)
         optimizer = paceline.torch.Optimizer(sgd, model, worker, **options)
-        for batch in optimizer.steps([torch.eye(1, 4096)] * 2):
+        for batch in optimizer.steps([torch.eye(1, 4096)] * 2, resumes_itself=True):
             optimizer.zero_grad()
             output = model(batch)
-            output.sum().backward()
+            optimizer.backward(output.sum(), 1)
             optimizer.step()
     assert output.item() == seen
