@@ -14,7 +14,7 @@ inline constexpr float kWorkerWaitsForRelay = 0.5F;
 static_assert(kPrimaryWaitsForHints < kRelayWaitsForShards &&
               kRelayWaitsForShards < kWorkerWaitsForRelay);
 
-// Once half of the shards have answered, the rest get so many times as long.
+// Once half of the shards have answered, the rest are late after so many times as long.
 inline constexpr int kSlowestShardPerMedian = 3;
 inline constexpr Duration kLeastShardWait = 50ms;
 
