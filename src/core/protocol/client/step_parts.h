@@ -1,9 +1,7 @@
 #pragma once
 
-#include <algorithm>
 #include <vector>
 
-#include "core/model/slice_format.h"
 #include "core/protocol/wire/message.h"
 
 namespace paceline {
@@ -21,13 +19,10 @@ struct StepParts {
   UrgentPart urgent;
   std::vector<Payload> rest;  // One slice a shard, or none.
 
-  bool IsEmpty() const {
-    return std::ranges::all_of(urgent.slices, &Payload::empty) &&
-           std::ranges::all_of(rest, &Payload::empty);
-  }
-  // For each shard, a slice that is empty only if nothing is sent to it.
-  std::vector<Payload> EitherPart() const {
-    return urgent.slices.empty() ? rest : std::vector(urgent.slices.size(), SliceWithoutSections());
+  std::vector<Payload> AllSlices() const {
+    std::vector<Payload> slices = rest;
+    slices.insert(slices.end(), urgent.slices.begin(), urgent.slices.end());
+    return slices;
   }
 };
 

@@ -29,9 +29,7 @@ Peer Neighbour::AggregatorFor(const std::vector<Payload>& slices) const {
 }
 
 void Neighbour::Add(Key key, StepParts parts, pb::Offer timing) {
-  std::vector<Payload> slices = parts.rest;
-  std::ranges::copy(parts.urgent.slices, std::back_inserter(slices));
-  const bool is_shared = offers_.Open() && IsShared(slices);
+  const bool is_shared = offers_.Open() && IsShared(parts.AllSlices());
   offers_.Add(key, std::move(parts), is_shared, std::move(timing));
 }
 
