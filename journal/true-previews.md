@@ -1,5 +1,7 @@
 # Where a preview departed from its commit
 
+*This is release 0.9.0. Since then [steps that clip get previews](clipped-previews.md), [a step's age is not its oldest part's](age-of-previewed-rows.md), and previews are the default.*
+
 ## The problem
 
 A preview is made afresh from the committed state for each wave. Whatever it gets wrong is taken back a wave or two later, and the fleet sees that as a move
