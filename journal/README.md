@@ -34,6 +34,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A workers' host's memory](host-memory.md)
 - [Steps of many ids, from Python](many-ids.md)
 - [From preview to push](preview-to-push.md)
+- [The adapter's CPU in a step, again](adapter-copies.md)
 
 ## Rounds and the data path
 

@@ -73,7 +73,7 @@ Three runs in turn on a quiet machine of 32 cores, with the same library, and 2 
 | 16 workers, exact | 22, 18, 26 | 30, 25, 32 | 402, 416, 424 | 192, 157, 191 |
 | 8 workers, 50 ms and 15 MB, previews and early rows | 18, 17, 18 | 20, 19, 23 | 74, 81, 82 | 63, 64, 50 |
 
-That includes the adapter's other changes. These three were timed alone, on a busy machine:
+That includes [the adapter's other changes](adapter-copies.md). These three were timed alone, on a busy machine:
 
 | Change | ms of CPU |
 |---|---|
