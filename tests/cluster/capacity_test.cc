@@ -58,6 +58,11 @@ TEST_F(Capacity, AFullShardWarnsThenRefusesNewRowsButTrainsOldOnes) {
   EXPECT_EQ(ValueInBatch(0), 2);
   EXPECT_EQ(ValueInBatch(saved - 1), 1);
   EXPECT_EQ(ValueInBatch(saved), 0);
+
+  std::vector<uint64_t> mostly_absent(100 * kBatch);
+  std::iota(mostly_absent.begin(), mostly_absent.end(), 0);
+  worker.erase(worker.table("ads"), mostly_absent, 60s);
+  EXPECT_EQ(ValueInBatch(0), 0);
   EXPECT_TRUE(AllNodesOk());
 }
 

@@ -15,7 +15,8 @@ constexpr size_t kMostGrowthPerByte = 4;
 size_t MostGrowthFrom(const Payload& slice) {
   size_t bytes = 0;
   for (const Section& section : DecodeSlice(slice)) {
-    if (section.kind == SectionKind::kSparse) bytes += section.wide_bytes();
+    const bool erases = section.width == 0;
+    if (section.kind == SectionKind::kSparse && !erases) bytes += section.wide_bytes();
   }
   return kMostGrowthPerByte * bytes;
 }
