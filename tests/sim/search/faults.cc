@@ -297,10 +297,12 @@ void Faults::DamageDisk() {
     case 1:
       world_.Count("old disk");
       disk = old_disk;
+      replica.NoteForgetting();
       break;
     case 2:
       world_.Count("log damaged");
       disk.log.resize(random_.Below(disk.log.size() + 1));
+      replica.NoteForgetting();
       break;
     default:
       disk.snapshot_damaged = true;

@@ -108,7 +108,18 @@ void ReplicaProcess::OnMessage(Sender from, Message message) {
 }
 
 void ReplicaProcess::OnTick() {
-  Require(!replica_ || !replica_->diverged(), "{} takes its history for a lost one", name());
+  if (has_forgotten_ && Report().caught_up()) has_forgotten_ = false;
+  if (replica_ && replica_->diverged()) {
+    // A round that it has only logged may then have been acknowledged, for all that it knows.
+    Require(has_forgotten_ && replica_->HighestVersion() > Report().applied_version(),
+            "{} takes its history for a lost one", name());
+    world().Count("forgetful disk set aside");
+    return After(0s, [this] {
+      Kill();
+      disk_.contents() = {.shard = disk_.contents().shard};
+      Start();
+    });
+  }
   if (replica_ && replica_->must_restart()) {
     world().Count("replica restarted for its tables");
     return After(0s, [this] {

@@ -76,6 +76,9 @@ class ReplicaProcess : public Hosted<ReplicaHost> {
   void set_capacity(pb::Capacity capacity);
   // From its next start on.
   void set_founding(pb::PromiseReply::Founding founding) { config_.founding = founding; }
+  // Its disk may have lost a promise. Until it has caught up, it cannot know that a recovery heard
+  // it.
+  void NoteForgetting() { has_forgotten_ = true; }
   SimulatedDisk& disk() { return disk_; }
   // The longest that one piece of work on a lane takes.
   void set_slowness(Lane lane, Duration slowness) { LaneOf(lane).slowness = slowness; }
@@ -116,6 +119,7 @@ class ReplicaProcess : public Hosted<ReplicaHost> {
   SimulatedDisk disk_;
   pb::Capacity capacity_;
   bool memory_is_full_ = false;
+  bool has_forgotten_ = false;
   std::optional<Replica> replica_;
   std::array<LaneState, static_cast<size_t>(Lane::kSnapshot) + 1> lanes_;
 };
