@@ -54,15 +54,16 @@ std::vector<pb::Outcome> Announcer::OutcomesFor(Client& client) {
       // A deposed coordinator's view would miss what its successor has acknowledged.
       Client::Barrier& barrier = barriers[command.sequence()] = client.barriers[command.sequence()];
       if (barrier.record_ticket == 0) {
-        if (!fresh)
+        if (!fresh) {
           fresh = {keeper_.RequestConfirmation(), director_.RequestConfirmation(), host_.Now()};
+          unconfirmed_.emplace_back(client.peer, *fresh);
+        }
         barrier = *fresh;
-        at_barriers_.insert(client.peer);
       }
+      if (!IsConfirmed(barrier)) continue;
       const std::optional<bool> found =
           watch_.companies().Seek(command.barrier(), barrier.asked_at);
-      if (found.has_value() && keeper_.Confirmed(barrier.record_ticket) &&
-          director_.Confirmed(barrier.replicas_ticket) &&
+      if (found.has_value() &&
           !clients_.HasYetToSee(command.barrier().witness(), command.seen_version())) {
         answer(command, {});
         outcomes.back().set_sought_is_connected(*found);
@@ -140,14 +141,23 @@ void Announcer::Acknowledge(const pb::Manifest& manifest) {
   }
 }
 
+bool Announcer::IsConfirmed(const Client::Barrier& barrier) const {
+  return keeper_.Confirmed(barrier.record_ticket) && director_.Confirmed(barrier.replicas_ticket);
+}
+
 void Announcer::AnswerBarriers() {
+  for (; !unconfirmed_.empty() && IsConfirmed(unconfirmed_.front().second);
+       unconfirmed_.pop_front()) {
+    at_barriers_.insert(unconfirmed_.front().first);
+  }
   for (const Peer peer : std::exchange(at_barriers_, {})) {
     Client* client = clients_.Find(peer);
     if (client == nullptr || client->barriers.empty()) continue;
-    if (OutcomesFor(*client).empty()) {
-      at_barriers_.insert(peer);
-    } else {
+    const auto is_confirmed = [&](const auto& barrier) { return IsConfirmed(barrier.second); };
+    if (!OutcomesFor(*client).empty()) {
       SendView(*client);
+    } else if (std::ranges::any_of(client->barriers, is_confirmed)) {
+      at_barriers_.insert(peer);
     }
   }
 }

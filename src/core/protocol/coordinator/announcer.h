@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <set>
 #include <string>
 #include <vector>
@@ -29,6 +30,7 @@ class Announcer {
 
  private:
   std::vector<pb::Outcome> OutcomesFor(Client& client);
+  bool IsConfirmed(const Client::Barrier& barrier) const;
   bool JoinsTooLate(const Client& client) const;
 
   Host& host_;
@@ -41,7 +43,9 @@ class Announcer {
   const uint64_t generation_;
 
   bool has_acknowledged_ = false;  // Until then the tip may be an uncommitted round.
-  std::set<Peer> at_barriers_;
+  // Confirmations come in the order of their tickets, so a fleet that waits for them is not scanned.
+  std::deque<std::pair<Peer, Client::Barrier>> unconfirmed_;
+  std::set<Peer> at_barriers_;  // Confirmed, and waiting for word of another client.
   std::string announced_news_;
   std::string waiting_for_;
 };

@@ -56,6 +56,7 @@ void ShardDirector::OnBeat(Position at) {
   if (primaries_.of(at.shard) == at.index && !round_.OnPrimaryBeat(at.shard, beat))
     OnSliceMissing(at.shard);
   CountVotes(at.shard);
+  if (at.shard == 0) AskForConfirmation();
 }
 
 // Any primary that has not summed the round may lack a slice too, and the first report closes the
@@ -318,9 +319,17 @@ Version ShardDirector::AppliedEverywhere() const {
 
 // A newer generation needs promises from every shard, so one shard's word is enough.
 Stamp ShardDirector::RequestConfirmation() {
-  const Stamp ticket = NextStamp();
+  wanted_confirmation_ = NextStamp();
+  AskForConfirmation();
+  return wanted_confirmation_;
+}
+
+// One question at a time, which serves all who came while the last was open.
+void ShardDirector::AskForConfirmation() {
+  if (asked_confirmation_ == wanted_confirmation_) return;
+  if (asked_confirmation_ != 0 && !Confirmed(asked_confirmation_)) return;
+  asked_confirmation_ = wanted_confirmation_;
   DirectShard(0, true);
-  return ticket;
 }
 
 bool ShardDirector::Confirmed(Stamp ticket) const {

@@ -96,6 +96,7 @@ class ShardDirector {
   void ExtendLineage(const pb::LedgerState& ledger);
   void Direct(Position at, bool answer = false);
   void DirectShard(uint32_t shard, bool answer = false);
+  void AskForConfirmation();
 
   Host& host_;
   const ReplicaRoster& roster_;
@@ -119,6 +120,8 @@ class ShardDirector {
   RoundId committed_round_;
   std::optional<pb::Squares> committed_squares_;
   Stamp receipts_epoch_ = 0;
+  Stamp wanted_confirmation_ = 0;
+  Stamp asked_confirmation_ = 0;
 };
 
 }  // namespace paceline
