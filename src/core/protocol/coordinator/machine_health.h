@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/protocol/coordinator/replica_roster.h"
+#include "core/protocol/coordinator/stutter_watch.h"
 #include "core/protocol/meter.h"
 
 namespace paceline {
@@ -16,7 +17,7 @@ namespace paceline {
 // What a slow machine can be relieved of.
 enum Duty : uint8_t { kServeReads = 1, kBePrimary = 2, kCoordinate = 4, kLeadEtcd = 8 };
 
-enum Ailment : uint8_t { kSlowCores, kSlowEtcdDisk, kSlowLink, kLag, kSlowEtcd, kAilmentCount };
+enum Ailment : uint8_t { kSlowCores, kSlowEtcdDisk, kSlowLink, kLag, kSlowEtcd, kStutter, kAilmentCount };
 
 // Turns a finding for each span into one that changes seldom.
 class SlowVerdict {
@@ -76,11 +77,13 @@ class MachineHealth {
     Machine* machine = nullptr;
     ByTask<std::optional<Effort>> totals;
     ByTask<std::optional<Effort>> in_span;
+    std::optional<double> link_seconds;  // Its total.
   };
 
   Node& Meet(const pb::Node& node);
   void ReadRoster();
   void EndSpan(Duration span);
+  void WatchForStutter(Duration span);
   // How many times as long a task may take on the one as on the other. None if there is no telling.
   static std::optional<double> Allowance(const Machine& one, const Machine& other, Task task);
   // The share of the last span that others would have taken in its place.
@@ -93,6 +96,7 @@ class MachineHealth {
   const bool on_one_host_;  // Each node then counts as a machine.
   std::map<std::string, Machine> machines_;
   absl::flat_hash_map<Peer, Node> nodes_;
+  StutterWatch stutter_;
   Time span_began_;
 };
 
