@@ -128,6 +128,7 @@ class Driver final : private NetworkHost<> {
   void OnMessage(Sender from, Message message);
   std::vector<Buffer> TakePlaces(const pb::Envelope& envelope);
   void Poll(Waiter& waiter);
+  void FollowViews();
   void PollWaiters();
   void Block(std::string_view what, Deadline deadline, Waiter& waiter,
              std::unique_lock<std::mutex>& lock);
@@ -143,6 +144,7 @@ class Driver final : private NetworkHost<> {
   Version first_version_ = 0;
   std::vector<Waiter*> waiters_;
   std::function<void(Session&)> on_view_;
+  std::pair<uint64_t, Version> viewed_;  // The session's views and version, when that last ran.
   std::function<void(Session&)> on_tick_;
   Replies replies_;
   std::optional<Error> failure_;

@@ -22,6 +22,10 @@ void ServerOracle::OnSend(const Process& from, const Process& to, const Message&
     case pb::Envelope::kView:
       history_.at(envelope.view().ledger().version());
       return;
+    case pb::Envelope::kBundle:
+      for (const pb::Bundle::Item& item : envelope.bundle().items())
+        OnSend(from, to, {item.envelope()});
+      return world_.Count("bundle sent");
     case pb::Envelope::kReadReply:
       return OnReadReply(from, envelope.read_reply());
     case pb::Envelope::kReplicaBeat:

@@ -22,6 +22,7 @@ Announcer::Announcer(Host& host, RecordKeeper& keeper, ShardDirector& director, 
 
 void Announcer::OnBeat(Client& client) {
   const bool behind = client.beat.placement_epoch() < director_.placement().epoch() ||
+                      client.beat.seen_version() < client.bundled_version ||
                       (has_acknowledged_ && client.beat.seen_version() == 0) ||
                       (!client.beat.commands().empty() && clients_.MayBeLate(client)) ||
                       JoinsTooLate(client);
@@ -78,9 +79,9 @@ std::vector<pb::Outcome> Announcer::OutcomesFor(Client& client) {
   return outcomes;
 }
 
-void Announcer::SendView(Client& client) {
-  if (client.beat.sequence() == 0) return;
+Message Announcer::MakeView(Client& client) {
   client.viewed = host_.Now();
+  client.bundled_version = 0;
   Message message;
   pb::View& view = *message.envelope.mutable_view();
   view.set_generation(generation_);
@@ -103,16 +104,57 @@ void Announcer::SendView(Client& client) {
   }
   view.set_after_beat(client.beat.sequence());
   view.set_unconfirmed(keeper_.Silence() > timing::kRecordSilence);
+  if (client.heard_directly)
+    view.set_heard_millis_ago((host_.Now() - *client.heard_directly) / 1ms);
+  return message;
+}
+
+void Announcer::SendView(Client& client) {
+  if (client.beat.sequence() == 0) return;
+  Message message = MakeView(client);
   if (client.via != 0) host_.Send(client.via, WrapForRelay({client.peer}, message));
-  if (!client.heard_directly) return;
-  view.set_heard_millis_ago((host_.Now() - *client.heard_directly) / 1ms);
-  host_.Send(client.peer, std::move(message));
+  if (client.heard_directly) host_.Send(client.peer, std::move(message));
+}
+
+// 0 if the view must go straight to the client.
+Peer Announcer::CarrierFor(const Client& client) const {
+  const auto is_in_touch = [&](const Client* it) {
+    return it != nullptr && it->via == 0 && !it->hung_up &&
+           it->heard_directly > host_.Now() - ForFleet(kLongestWithoutView, tip_.live().size());
+  };
+  const Peer aggregator = client.beat.aggregator();
+  const bool lacks_placement = client.beat.placement_epoch() < director_.placement().epoch();
+  return !lacks_placement && is_in_touch(&client) && is_in_touch(clients_.Find(aggregator))
+             ? aggregator
+             : 0;
+}
+
+// A packet costs the coordinator's machine several times what a view does, so a host gets one. If
+// it is lost, each worker's next beat shows that. See journal/one-release-a-host.md.
+void Announcer::SendViewsTo(const std::function<bool(const Client&)>& is_concerned) {
+  std::map<Peer, std::vector<Client*>> hosts;
+  for (const auto& client : clients_.all()) {
+    if (clients_.IsPresent(*client) && is_concerned(*client))
+      hosts[CarrierFor(*client)].push_back(client.get());
+  }
+  for (const auto& [aggregator, workers] : hosts) {
+    if (aggregator == 0 || workers.size() == 1) {
+      for (Client* client : workers) SendView(*client);
+      continue;
+    }
+    Message message;
+    for (Client* worker : workers) {
+      pb::Bundle::Item& item = *message.envelope.mutable_bundle()->add_items();
+      item.set_worker(worker->peer);
+      *item.mutable_envelope() = MakeView(*worker).envelope;
+      worker->bundled_version = item.envelope().view().ledger().version();
+    }
+    host_.Send(aggregator, std::move(message));
+  }
 }
 
 void Announcer::SendViewsToAll() {
-  for (const auto& client : clients_.all()) {
-    if (clients_.IsPresent(*client)) SendView(*client);
-  }
+  SendViewsTo([](const Client&) { return true; });
 }
 
 void Announcer::Acknowledge(const pb::Manifest& manifest) {
@@ -125,8 +167,7 @@ void Announcer::Acknowledge(const pb::Manifest& manifest) {
     members.push_back(departure.member());
   for (const pb::Join& join : manifest.joins()) members.push_back(join.replaces());
   std::ranges::sort(members);
-  for (const auto& entry : clients_.all()) {
-    Client& client = *entry;
+  SendViewsTo([&](const Client& client) {
     const pb::WorkerBeat& worker = client.beat.worker();
     const bool joining = worker.has_join_replacing() && !manifest.joins().empty();
     const bool asking = !client.beat.commands().empty() && !manifest.commands().empty();
@@ -134,11 +175,9 @@ void Announcer::Acknowledge(const pb::Manifest& manifest) {
                           worker.attendance().seats().empty();
     const bool in_round =
         worker.member() != 0 && std::ranges::binary_search(members, worker.member());
-    const bool concerned = joining || asking || unseated || in_round ||
-                           client.HasYetToHearOfRelease() || ClocksConcern(client, tip_) ||
-                           SeatsConcern(client, tip_);
-    if (concerned && clients_.IsPresent(client)) SendView(client);
-  }
+    return joining || asking || unseated || in_round || client.HasYetToHearOfRelease() ||
+           ClocksConcern(client, tip_) || SeatsConcern(client, tip_);
+  });
 }
 
 bool Announcer::IsConfirmed(const Client::Barrier& barrier) const {

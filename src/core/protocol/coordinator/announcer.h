@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <set>
 #include <string>
 #include <vector>
@@ -29,6 +30,9 @@ class Announcer {
   void set_waiting_for(std::string text) { waiting_for_ = std::move(text); }
 
  private:
+  Message MakeView(Client& client);
+  Peer CarrierFor(const Client& client) const;
+  void SendViewsTo(const std::function<bool(const Client&)>& is_concerned);
   std::vector<pb::Outcome> OutcomesFor(Client& client);
   bool IsConfirmed(const Client::Barrier& barrier) const;
   bool JoinsTooLate(const Client& client) const;

@@ -41,6 +41,7 @@ struct Client {
   std::optional<Time> heard_directly;
   Peer via = 0;  // The standby that passes its messages on, while it hears none from here.
   Time viewed;
+  Version bundled_version = 0;  // Of its last view, if that went to its aggregator.
   Clock viewed_horizon = 0;
   Clock viewed_median = 0;
   Clock viewed_upper_median = 0;

@@ -22,6 +22,11 @@ Peer AggregatorList::Best() const {
   return 0;
 }
 
+Peer AggregatorList::InUse() const {
+  const auto* best = std::ranges::find(aggregators_, Best(), &Aggregator::peer);
+  return best != aggregators_.end() && best->has_answered ? best->peer : 0;
+}
+
 AggregatorList::Wait AggregatorList::WaitFor(Peer aggregator, size_t bytes) const {
   return {
       aggregator, host_.Now(),
@@ -41,7 +46,11 @@ bool AggregatorList::HasRunOut(const Wait& wait) const {
 void AggregatorList::OnFound(size_t rank, Peer aggregator) { aggregators_.at(rank) = {aggregator}; }
 
 void AggregatorList::OnHeard(Peer aggregator) {
-  for (Aggregator& each : aggregators_) each.owes = each.owes && each.peer != aggregator;
+  for (Aggregator& each : aggregators_) {
+    if (each.peer != aggregator) continue;
+    each.owes = false;
+    each.has_answered = true;
+  }
 }
 
 void AggregatorList::OnLate(const Wait& wait) {

@@ -23,6 +23,8 @@ class AggregatorList {
 
   // 0 if none is well.
   Peer Best() const;
+  // That one, if it has ever answered this worker.
+  Peer InUse() const;
   // Whether one is likely to be found in a moment.
   bool Seeking() const { return host_.Now() < seeking_until_; }
   Wait WaitFor(Peer aggregator, size_t bytes) const;
@@ -40,6 +42,7 @@ class AggregatorList {
     Peer peer = 0;
     bool owes = false;  // A wait ran out, and it has not been heard since.
     Time shunned_until;
+    bool has_answered = false;
   };
 
   Host& host_;

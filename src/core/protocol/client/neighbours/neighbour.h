@@ -27,6 +27,8 @@ class Neighbour {
   Neighbour(Host& host, AggregatorHost* aggregator_host, const JobView& job, Stager& stager,
             std::function<void()> beat);
 
+  // The one that serves this worker, or 0.
+  Peer aggregator() const { return aggregators_.InUse(); }
   // Whether a step would now go to an aggregator, if it lay in shared memory.
   bool OffersSteps() const { return offers_.Open(); }
   // As a Stager's, for steps. See Offers for the rest.
