@@ -84,7 +84,8 @@ TEST_F(CoordinatorLoad, BarriersThatComeTogetherShareAQuestionToTheReplicas) {
     job_->admin().PassBarrier();
     RunFor(200us);
   }
-  Await("the barriers", [&] { return job_->admin().idle(); }, 50ms);
+  Await(
+      "the barriers", [&] { return job_->admin().idle(); }, 50ms);
   EXPECT_LT(questions_, kBarriers / 3);
 }
 

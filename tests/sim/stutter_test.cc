@@ -26,13 +26,15 @@ TEST_F(ManyServers, OneThatStuttersIsNoPrimaryUntilItIsWell) {
   Start(4);
   ReplicaProcess& home = job_->Primary(0);
   Stutter(home);
-  Await("another primary", [&] { return &job_->Primary(0) != &home; }, 6s);
+  Await(
+      "another primary", [&] { return &job_->Primary(0) != &home; }, 6s);
   RunFor(30s);
   EXPECT_EQ(world_.counted("primary changed"), 1);
   EXPECT_THAT(job_->ActiveCoordinator().Status().warnings(),
               testing::ElementsAre(testing::HasSubstr("its processes are often woken late")));
   stutters_ = false;
-  Await("its return", [&] { return &job_->Primary(0) == &home; }, 30s);
+  Await(
+      "its return", [&] { return &job_->Primary(0) == &home; }, 30s);
   AwaitProgress();
   Observe();
   EXPECT_EQ(deaths(), 0);

@@ -47,7 +47,8 @@ class Announcer {
   const uint64_t generation_;
 
   bool has_acknowledged_ = false;  // Until then the tip may be an uncommitted round.
-  // Confirmations come in the order of their tickets, so a fleet that waits for them is not scanned.
+  // Confirmations come in the order of their tickets, so a fleet that waits for them is not
+  // scanned.
   std::deque<std::pair<Peer, Client::Barrier>> unconfirmed_;
   std::set<Peer> at_barriers_;  // Confirmed, and waiting for word of another client.
   std::string announced_news_;

@@ -17,7 +17,15 @@ namespace paceline {
 // What a slow machine can be relieved of.
 enum Duty : uint8_t { kServeReads = 1, kBePrimary = 2, kCoordinate = 4, kLeadEtcd = 8 };
 
-enum Ailment : uint8_t { kSlowCores, kSlowEtcdDisk, kSlowLink, kLag, kSlowEtcd, kStutter, kAilmentCount };
+enum Ailment : uint8_t {
+  kSlowCores,
+  kSlowEtcdDisk,
+  kSlowLink,
+  kLag,
+  kSlowEtcd,
+  kStutter,
+  kAilmentCount
+};
 
 // Turns a finding for each span into one that changes seldom.
 class SlowVerdict {
