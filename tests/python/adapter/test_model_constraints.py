@@ -33,6 +33,24 @@ def test_they_train_as_an_embeddings_max_norm_and_edits_after_each_step_do(worke
     assert_close(ours(ids), theirs(ids))
 
 
+@pytest.mark.parametrize("way", ["attach", "follow", "load"])
+def test_a_fresh_embedding_with_a_max_norm_is_served(worker, tmp_path, way):
+    def made():
+        return nn.Sequential(nn.Embedding(9, 3, max_norm=0.8, device="meta"), nn.Linear(3, 2))
+
+    trained = pt.convert(made(), init=paceline.Uniform(-0.4, 0.4), max_rows=99)
+    train(trained, pt.Optimizer(sgd(trained, 9), trained, worker, **EDITS))
+    served, ids = made(), torch.arange(9)
+    if way == "load":
+        paceline.export(tmp_path / "model", worker.job)
+        pt.load(served, tmp_path / "model")
+        served = torch.export.export(served, (ids,)).module()
+    else:
+        getattr(pt, way)(served, worker.job)
+    with torch.no_grad():
+        assert_close(served(ids), trained(ids))
+
+
 def test_a_frozen_parameter_is_what_the_job_has_made_of_it(worker):
     model = tower()
     model[1].bias.requires_grad_(False).fill_(5)

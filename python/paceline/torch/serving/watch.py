@@ -11,7 +11,7 @@ from paceline.torch.model.fit import Misfit, compare, leave_out
 from paceline.torch.model.inventory import take_inventory
 from paceline.torch.model.stored import DESCRIPTION, TABLE, Description, Stored
 from paceline.torch.state.start import require_started
-from paceline.torch.tables.convert import convert_meta
+from paceline.torch.tables.convert import convert_meta, leave_norm_to_servers
 
 
 class Watch:
@@ -36,6 +36,8 @@ class Watch:
         self.skipped = misfit.report("the job")
         self._own = {*self.inventory.tables(), *self.inventory.entries}
         leave_out(self.inventory, misfit.missing, stored)
+        for name, converted in self.inventory.converted.items():
+            leave_norm_to_servers(model, converted.weight, stored.tables[name].max_norm)
         self._tables = [stored.tables[name] for name in self.inventory.tables()]
         self._is_described = stored.model is not None  # Not if it is by hand, or from before 0.3.0.
         self._fitted, self._kept = stored.model or self.inventory.describe(), Kept(TABLE)
