@@ -1,6 +1,7 @@
 """Declares a model's tables, and gives the rows that they start from."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 import paceline
+from paceline._declare import Replace, check_replacement
 from paceline._errors import InvalidArgument
 from paceline._options import Initializer, Optimizer
 from paceline.torch.model.inventory import Inventory
@@ -33,32 +35,68 @@ class Declarer:
         rule_of: RuleOf,
         options: Mapping[str, Any],
         by_table: Mapping[str, Mapping[str, Any]],
+        replaces: Replace,
     ) -> None:
-        inventory, stored = self.inventory, worker.tables()
+        """All else is accepted before any optimizer is replaced, so a refusal loses no state."""
+        stored = worker.tables()
+        rules = self._rules(stored, rule_of, by_table)
+        declare = partial(self._declare, worker, stored, by_table)
+        old = {name: stored[name].optimizer for name in rules if name in stored}
+        if not replaces or old.items() <= rules.items():
+            return declare(rules, options)
+        for name in old:
+            check_replacement(stored[name], rules[name], replaces)
+        try:
+            declare(rules | old, options)
+        except InvalidArgument:
+            if worker.tables() == stored:
+                raise
+            # Another worker has begun to replace them.
+            return self.declare(worker, rule_of, options, by_table, replaces)
+        return declare({it: rules[it] for it in old}, {**options, "replace_optimizer": replaces})
+
+    def _rules(
+        self, stored: Mapping[str, paceline.TableInfo], rule_of: RuleOf, by_table: Container[str]
+    ) -> dict[str, Optimizer]:
+        """Of the weights to declare. One that nobody trains must still have its constraints."""
+
+        def rule_for(name: str, weight: Tensor, own: Mapping[str, Any]) -> Optimizer | None:
+            rule = rule_of(name, weight, stored.get(name))
+            is_constrained = name in by_table or own.keys() & {"clamp", "max_norm"}
+            return stored[name].optimizer if rule is None and is_constrained else rule
+
+        rules = {name: rule_for(name, it, {}) for name, it in self.inventory.parameters.items()}
+        for name, (weight, conversion) in self._sparse.items():
+            rules[name] = conversion.optimizer or rule_for(name, weight, conversion.options)
+        return {name: rule for name, rule in rules.items() if rule}
+
+    def _declare(
+        self,
+        worker: paceline.Worker,
+        stored: Mapping[str, paceline.TableInfo],
+        by_table: Mapping[str, Mapping[str, Any]],
+        rules: Mapping[str, Optimizer | None],
+        options: Mapping[str, Any],
+    ) -> None:
+        inventory = self.inventory
 
         def dense(name: str, tensor: Tensor, **own: Any) -> None:
             values = None if name in stored else to_host([tensor])[0]
             worker.dense(name, tensor.numel(), shape=tensor.shape, values=values, **own)
 
-        def rule_for(name: str, weight: Tensor, own: Mapping[str, Any]) -> Optimizer | None:
-            """A table that nobody trains must still have the constraints that it is given."""
-            rule = rule_of(name, weight, stored.get(name))
-            is_constrained = name in by_table or own.keys() & {"clamp", "max_norm"}
-            return stored[name].optimizer if rule is None and is_constrained else rule
-
         for name, parameter in inventory.parameters.items():
-            if rule := rule_for(name, parameter, {}):
-                dense(name, parameter, optimizer=rule, **options, **by_table.get(name, {}))
+            if name in rules:
+                dense(name, parameter, optimizer=rules[name], **options, **by_table.get(name, {}))
         for name, slot in inventory.buffers.items():
             is_mean = inventory.merges[name] != "sum"
             dense(name, slot.get(), optimizer=paceline.Mean() if is_mean else None)
         for name, (weight, conversion) in self._sparse.items():
-            if rule := conversion.optimizer or rule_for(name, weight, conversion.options):
+            if name in rules:
                 rows = self._rows_of(name)
                 worker.sparse(
                     name,
                     weight.shape[1] if rows is None else rows.dims[name],
-                    optimizer=rule,
+                    optimizer=rules[name],
                     init=stored[name].init if name in stored else self._init_of(name),
                     values=None if name in stored else self._own_rows(name),
                     **{**options, **conversion.options, **by_table.get(name, {})},

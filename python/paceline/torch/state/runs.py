@@ -47,6 +47,12 @@ class Run:
         found = self._records.get(_record_of(self.name))
         return found is None or found["number"] == 0
 
+    def has_trained(self) -> bool:
+        """Once it has the turn."""
+        turn = self._turn()
+        assert turn is not None
+        return turn.trained == self.name or turn.progress != self._records.progress()
+
     def require_same(self, name: str, settings: dict[str, Any]) -> None:
         """All launches and workers must bring the same settings to one name."""
         check = partial(_require_same, name, settings)
