@@ -39,7 +39,9 @@ class Fork:
             model = pt.convert(copy.deepcopy(self.first), sparse_updates=True)
             optimizer = pt.Optimizer(make(model), model, worker, run=run, **options)
             shared = paceline.Pass(run, steps, 1, fingerprint="ids")
-            for step, _ in enumerate(optimizer.steps(range(steps) if "rank" in options else shared)):
+            for step, _ in enumerate(
+                optimizer.steps(range(steps) if "rank" in options else shared)
+            ):
                 optimizer.zero_grad()
                 optimizer.backward(model(IDS).square().mean(), len(IDS))
                 optimizer.step()
