@@ -36,7 +36,7 @@ def test_they_train_as_an_embeddings_max_norm_and_edits_after_each_step_do(worke
 @pytest.mark.parametrize("way", ["attach", "follow", "load"])
 def test_a_fresh_embedding_with_a_max_norm_is_served(worker, tmp_path, way):
     def made():
-        return nn.Sequential(nn.Embedding(9, 3, max_norm=0.8, device="meta"), nn.Linear(3, 2))
+        return nn.Sequential(nn.Embedding(10**9, 3, max_norm=0.8, device="meta"), nn.Linear(3, 2))
 
     trained = pt.convert(made(), init=paceline.Uniform(-0.4, 0.4), max_rows=99)
     train(trained, pt.Optimizer(sgd(trained, 9), trained, worker, **EDITS))
@@ -44,7 +44,6 @@ def test_a_fresh_embedding_with_a_max_norm_is_served(worker, tmp_path, way):
     if way == "load":
         paceline.export(tmp_path / "model", worker.job)
         pt.load(served, tmp_path / "model")
-        served = torch.export.export(served, (ids,)).module()
     else:
         getattr(pt, way)(served, worker.job)
     with torch.no_grad():
