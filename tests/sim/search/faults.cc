@@ -289,6 +289,9 @@ void Faults::DamageDisk() {
   }
   Stop(replica);
   amnesia = {&replica, cluster_.server_oracle().highest_sealed()};
+  const auto is_committed = [&history = cluster_.history()](const Round& round) {
+    return round.version() <= history.latest() && history.at(round.version()).round == round.id();
+  };
   switch (random_.Below(4)) {
     case 0:
       world_.Count("empty disk");
@@ -297,12 +300,12 @@ void Faults::DamageDisk() {
     case 1:
       world_.Count("old disk");
       disk = old_disk;
-      replica.NoteForgetting();
+      replica.NoteForgetting(is_committed);
       break;
     case 2:
       world_.Count("log damaged");
       disk.log.resize(random_.Below(disk.log.size() + 1));
-      replica.NoteForgetting();
+      replica.NoteForgetting(is_committed);
       break;
     default:
       disk.snapshot_damaged = true;

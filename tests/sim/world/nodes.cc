@@ -107,12 +107,23 @@ void ReplicaProcess::OnMessage(Sender from, Message message) {
   }
 }
 
+// A round that the job went on without may have been acknowledged, for all that it knows.
+bool ReplicaProcess::MayDoubtItsHistory() {
+  if (!forgetting_) return false;
+  const Version applied = Report().applied_version();
+  for (const auto& record : disk_.contents().log) {
+    const auto entry = Parse<pb::LogEntry>(record.parts.at(0));
+    for (const auto& round : DecodeRounds(entry.rounds(), std::span(record.parts).subspan(1))) {
+      if (round->version() > applied && !forgetting_(*round)) return true;
+    }
+  }
+  return false;
+}
+
 void ReplicaProcess::OnTick() {
-  if (has_forgotten_ && Report().caught_up()) has_forgotten_ = false;
+  if (forgetting_ && Report().caught_up()) forgetting_ = nullptr;
   if (replica_ && replica_->diverged()) {
-    // A round that it has only logged may then have been acknowledged, for all that it knows.
-    Require(has_forgotten_ && replica_->HighestVersion() > Report().applied_version(),
-            "{} takes its history for a lost one", name());
+    Require(MayDoubtItsHistory(), "{} takes its history for a lost one", name());
     world().Count("forgetful disk set aside");
     return After(0s, [this] {
       Kill();

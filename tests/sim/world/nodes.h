@@ -78,7 +78,8 @@ class ReplicaProcess : public Hosted<ReplicaHost> {
   void set_founding(pb::PromiseReply::Founding founding) { config_.founding = founding; }
   // Its disk may have lost a promise. Until it has caught up, it cannot know that a recovery heard
   // it.
-  void NoteForgetting() { has_forgotten_ = true; }
+  using IsCommitted = std::function<bool(const Round&)>;
+  void NoteForgetting(IsCommitted is_committed) { forgetting_ = std::move(is_committed); }
   SimulatedDisk& disk() { return disk_; }
   // The longest that one piece of work on a lane takes.
   void set_slowness(Lane lane, Duration slowness) { LaneOf(lane).slowness = slowness; }
@@ -112,6 +113,7 @@ class ReplicaProcess : public Hosted<ReplicaHost> {
   LaneState& LaneOf(Lane lane) { return lanes_.at(static_cast<size_t>(lane)); }
   void ScheduleWork(Lane lane);
   void Work(Lane lane);
+  bool MayDoubtItsHistory();
 
   ReplicaConfig config_;
   bool is_spare_;
@@ -119,7 +121,7 @@ class ReplicaProcess : public Hosted<ReplicaHost> {
   SimulatedDisk disk_;
   pb::Capacity capacity_;
   bool memory_is_full_ = false;
-  bool has_forgotten_ = false;
+  IsCommitted forgetting_;
   std::optional<Replica> replica_;
   std::array<LaneState, static_cast<size_t>(Lane::kSnapshot) + 1> lanes_;
 };
