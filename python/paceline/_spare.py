@@ -131,6 +131,10 @@ class Spares:
         if not tensor.is_cpu and tensor.device not in self._devices:
             self._devices.add(tensor.device)
             _await_streams(tensor.device)
+        if isinstance(tensor, _class("torch.nn", "Parameter")):
+            return tensor
+        if self._of_buffers and tensor.grad_fn is not None:  # Its gradient must reach the model.
+            return tensor.clone()
         return tensor.detach().clone().requires_grad_(tensor.requires_grad)
 
     def _copy_array(self, array: Any, depth: int) -> Any:

@@ -18,6 +18,7 @@ from loop_support import (
 from torch.utils.data import DataLoader
 
 import paceline
+import paceline.torch as pt
 
 IDS = torch.randint(8, (140, 2), generator=torch.Generator().manual_seed(0))
 BATCHES = IDS.split(5)
@@ -164,3 +165,42 @@ def test_load_is_a_function_for_a_pass(worker, batches, load):
     for steps in worker.steps, wrap(worker)[1].steps:
         with pytest.raises(paceline.InvalidArgument, match="load="):
             steps(batches, load=load)
+
+
+def tower_of_two(worker):
+    torch.manual_seed(0)
+    model = torch.nn.Sequential(torch.nn.Linear(2, 3), torch.nn.Linear(3, 1))
+    inner = torch.optim.SGD(model.parameters(), 0.01)
+    return model, inner if worker is None else pt.Optimizer(inner, model, worker)
+
+
+@pytest.mark.parametrize("source", ["pass", "loader"])
+def test_a_layer_that_makes_the_batches_gets_its_gradient(worker, source):
+    def load(items):
+        return model[0](IDS[items].float()), model[1].bias
+
+    def backward(hidden, bias):
+        (model[1](hidden) + bias).square().mean().div(2).backward()
+
+    model, optimizer = tower_of_two(None)
+    for pair in torch.arange(len(IDS)).view(-1, 2, 5):
+        for items in pair:
+            backward(*load(items))
+        optimizer.step()
+        optimizer.zero_grad()
+    expected, batches = model.state_dict(), a_long_pass()
+    model, optimizer = tower_of_two(worker)
+    if source == "loader":
+        batches, load = DataLoader(range(len(IDS)), batch_sampler=batches, collate_fn=load), None
+    for batch in optimizer.steps(batches, load=load, accumulate=2):
+        backward(*batch)
+        optimizer.step()
+    torch.testing.assert_close(model.state_dict(), expected)
+
+
+@pytest.mark.parametrize("options", [{}, {"accumulate": 2}, {"prefetch": True}])
+def test_rows_that_load_has_looked_up_are_refused(worker, options):
+    model, optimizer = wrap(worker)
+    loop = iter(optimizer.steps(a_pass(), load=lambda it: model.user(IDS[it, 0]), **options))
+    with pytest.raises(paceline.InvalidArgument, match="looked up outside this batch"):
+        next(loop).sum().backward()
