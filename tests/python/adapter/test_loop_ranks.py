@@ -308,8 +308,9 @@ def test_a_scaler_must_make_the_step_and_the_operator_sees_no_scale(worker, monk
 
 
 def distributed_rank(job, store, rank):
-    def train(batches, logs, group=None):
+    def train(batches, logs, group=None, delay=0):
         dist.barrier()
+        time.sleep(delay)
         for _ in optimizer.steps(batches):
             optimizer.backward(loss_of(model, IDS), len(IDS))
             if logs:
@@ -330,6 +331,8 @@ def distributed_rank(job, store, rank):
         for name, group in (("logged in a group", both), ("logged", None)):
             with pytest.raises(paceline.InvalidArgument, match="all_reduce"):
                 train(a_pass(name), logs=True, group=group)
+        with pytest.raises(paceline.InvalidArgument, match="all_reduce"):
+            train(a_pass("rank 1 is late"), logs=True, group=both, delay=rank / 2)
     dist.destroy_process_group()
 
 
