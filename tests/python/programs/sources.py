@@ -49,19 +49,25 @@ class Sources:
     def __init__(self, program, launch, fingerprint):
         self._program, self._launch, self._fingerprint = program, launch, fingerprint
         self._stream, self._reused = Stateful((), goes_on=True), Stateful(())
+        self._buffer = torch.empty(BATCH, dtype=torch.int64)
 
     def of(self, loop):
         """Gives the batches, and the arguments that say how they resume."""
         program, word, name = self._program, loop.word, data.name_of(loop)
         limit = {"limit": program.limit} if word in data.LIMITED else {}
+        load = {"load": self._load} if program.loads else {}
         if word in data.OVER_FILES:
-            return paceline.FilePass(name, self._launch.folder / word, BATCH), limit
+            return paceline.FilePass(name, self._launch.folder / word, BATCH), limit | load
         if word == "shared":
             shuffles = program.order != "plain"
             return DataLoader(range(program.items), BATCH, shuffles), {"shared": True}
         if word in ("pass", "again", "fixed", "limited", "rest"):
-            return self._pass(loop), limit
+            return self._pass(loop), limit if program.order == "loader" else limit | load
         return self._own(loop, data.own_batches(program, loop, self._launch.rank))
+
+    def _load(self, batch):
+        """It refills one buffer, so a batch that is loaded early must not spoil the one in hand."""
+        return self._buffer[: len(batch)].copy_(items_of(batch))
 
     def _pass(self, loop):
         order, count = self._program.order, len(data.items_by(self._program, loop))
