@@ -5,7 +5,8 @@ import functools
 
 import pytest
 import torch
-from tables_support import in_threads, tower, train
+from tables_support import in_threads, sgd, tower, train
+from torch import nn
 from torch.testing import assert_close
 
 import paceline
@@ -94,6 +95,26 @@ def test_a_launch_that_is_refused_has_reset_no_table(fork, run, make, options, c
     fork.launch("next", adagrad)
     train(fork.theirs, fork.plain, ids=IDS)
     fork.assert_alike()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_a_launch_that_finds_no_room_has_reset_no_table(up):
+    cluster = up(shards=1, replicas=1, spares=0, durability="memory")
+    cluster.run("down")
+    file = cluster.job / "job.toml"
+    file.write_text(file.read_text().replace("memory_mb = 0", "memory_mb = 64"))
+    cluster.run("up")
+
+    def launch(make, **options):
+        with paceline.connect(cluster.job) as worker:
+            model = nn.Sequential(nn.Embedding(12_000, 250), nn.Linear(250, 1))
+            pt.Optimizer(make(pt.convert(model, sparse_updates=True)), model, worker, **options)
+
+    launch(sgd)
+    before = paceline.observe(cluster.job).tables()
+    with pytest.raises(ValueError, match=r"the new optimizer for table '0\.weight' needs"):
+        launch(lambda model: torch.optim.Adam(model.parameters(), amsgrad=True), **RESET)
+    assert paceline.observe(cluster.job).tables() == before
 
 
 def test_an_operators_optimizer_has_its_own_rate_under_a_running_script(fork):
