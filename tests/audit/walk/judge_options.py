@@ -72,6 +72,11 @@ def wrong_erasures(look, steps, erasures, had):
         yield "an id that nobody erased is gone", sorted(lost)[:5]
 
 
+def may_lie_between(erasure, *looks):
+    has_begun = erasure["t0"] < max(it["t1"] for it in looks)
+    return has_begun and (not erasure["done"] or erasure["t"] > min(it["t0"] for it in looks))
+
+
 def judge(looks, pushes, erasures, origins, counts):
     """Yields a rule and its details for each breach.
 
@@ -98,7 +103,7 @@ def judge(looks, pushes, erasures, origins, counts):
             counts[f"compared in bits: {look['kind']}"] += 1
             theirs = twin["options"]["digests"]
             names = [name for name, it in seen["digests"].items() if it != theirs[name]]
-            if twin["v"] != look["v"]:
-                names = [name for name in names if name != "gone"]
+            if twin["v"] != look["v"] and any(may_lie_between(it, twin, look) for it in mine):
+                names = [name for name in names if name not in ("gone", "churn")]
             if names:
                 yield "two copies differ", names, *((it["kind"], it["v"]) for it in (twin, look))

@@ -24,7 +24,7 @@ class Forgery:
         self.options = self.final["options"]
         self.early = self.each("look", "observer0")[20]["cells"][0][1]
         self.saved = self.late("fate", state="saved")
-        self.erasure = self.late("erase", "operator0", done=True)
+        self.erasure = self.late("erase", "operator0", lambda it: it["keys"], done=True)
 
     def each(self, k, who=None, **fields):
         entries = self.records[who] if who else [it for its in self.records.values() for it in its]
@@ -239,7 +239,7 @@ def tower_lacks_a_step(it):
 @found_by("two copies differ")
 def follower_differs(it):
     for look in it.each("look", "follower0"):
-        look.get("options", {}).get("digests", {})["churn"] = ""
+        look.get("options", {}).get("digests", {})["fenced"] = ""
 
 
 def main(folder):

@@ -25,7 +25,8 @@ WEIGHTS = {
     "roll_back": 3,
     "set_expiry": 5,
     "drop": 6,
-    "erase": 14,
+    "erase": 12,
+    "erase_busy": 8,
     "replace_optimizer": 12,
     "hush": 6,
 }
@@ -91,6 +92,13 @@ class Operator:
                 self.erased.update(keys)
                 began, report = now(), command("table", "erase", "gone", *map(str, keys))
                 log("erase", keys=keys, t0=began, done=bool(report), v=version)
+
+    def erase_busy(self):
+        """These ids are pushed to all the while, so only the copies' bits are judged."""
+        if (status := self.status()) and status["can_commit"]:
+            began, keys = now(), map(str, random.sample(range(300), 60))
+            report = command("table", "erase", "churn", *keys)
+            log("erase", keys=[], t0=began, done=bool(report), v=status["version"])
 
     def snapshot(self):
         began = now()
