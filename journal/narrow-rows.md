@@ -40,6 +40,8 @@ The real data is MovieLens 100k: is a rating 4 or more, from eight fields, in on
 
 So **2 bits are not a default.** `bits=2` is there for a job whose links are still full, and narrower rows than 64 then take 4.
 
+A real fleet of 24 workers then ran all the defaults together against `exact=True`, on five seeds: DCN +0.04 ± 0.15, MaskNet -0.12 ± 0.14, DIN -1.0 ± 2.4 and the DLRM +0.09 ± 0.98. Those tables are whitened, and of width 16.
+
 ## The rows' encoding
 
 It is EDEN: a random rotation, even levels, and a scale that makes the error perpendicular to the row. The error is 0.10 of a row's length in 4 bits, and 0.36 in 2.
@@ -82,13 +84,33 @@ These are ns of one Xeon core for a row, in `model_benchmark`, on a machine with
 
 Packing a key takes 6 ns, and unpacking 3. For 64 values of a tower, 8 bits take 64 ns to round and 27 to add, where 16 take 21 and 17.
 
-Rotated rows are bound by arithmetic and not by memory, at three times the copy. The two transforms alone are 768 additions, or 96 vector instructions of the 350 or so for a row.
+Rotated rows are bound by arithmetic and not by memory, at three times the copy. The two transforms alone are 768 additions for a row of 64, or 96 vector instructions.
 Eight rows go through together, one in each lane, so the transform and the three sums over a row need no shuffle. In the cache, SSE2, AVX2 and AVX-512 encode in 175, 97 and 74 ns, and decode in 149, 60 and 62, all to the same bits.
 Sixteen lanes took 52 and 42 ns. That is 1.3% of a full-size host's CPU, for a second copy of the kernel that only some machines would test, so it was not kept.
 
 ## What it gains
 
-In `miniature`, for each byte of float32 that was saved, a host sent 0.17 bytes and got 0.34 before. Now it sends 0.12 and gets 0.14, or 0.09 and 0.08 with `bits=2`. Those are single runs.
+Three runs each under `auto`, in turn, on a quiet machine of 32 cores, just before and just after this work. Bytes are those that workers sent and got for each byte of float32 that was saved.
+
+| | goodput before, % | after | bytes before | after | busiest link before, % | after |
+|---|---|---|---|---|---|---|
+| `quick` | 49, 50, 51 | 56, 56, 57 | 0.12, 0.11 | 0.08, 0.07 | 54 | 39 |
+| `miniature` | 32, 30, 33 | 37, 36, 38 | 0.17, 0.34 | 0.12, 0.15 | 65 | 26 |
+| `miniature`, `bits=2` | | 34, 35, 32 | | 0.09, 0.08 | | 21 |
+| `scale-model` | 95, 96, 96 | 85, 86, 88 | 0.18, 0.36 | 0.11, 0.15 | 22 | 8 |
+| `many-ids`, exact on loopback | 58, 63, 64 | 62, 62, 52 | | | | |
+
+The comparison is unfair to the middle three. Afterwards five runs of `miniature` shared the machine with `scale-model`, and before only one did. That may be all of its fall, but we have not shown so.
+In `quick`, which ran alone, a GB costs the workers 3.4 s of CPU and not 3.2, and the replicas 2.0 and not 2.1. The encodings were not run apart, so the bytes of each are only those of the table above.
+
+**`miniature` is no longer limited by its bytes, and misses its goal of 65%.** A read there waits 350 to 500 ms for its preview, and no less in 2 bits.
+Half of a step's rows count as hot, since it has only 512 examples. A host's hint has 13,000 rows and a preview 11,500, which should take 83 ms each way. We did not find the rest.
+
+| trial on `miniature` | goodput, % | wait for the preview, ms |
+|---|---|---|
+| Links ten times as quick | 57, 65, 62 | 140 to 160 |
+| 4,800 examples a step, so fewer hot rows | 44, 42, 52 | 220 to 240 |
+| Never fetching again the rows that a worker's own commit has changed, which is unsound | 38, 38, 38 | 480 to 520 |
 
 ## Checking it
 

@@ -14,7 +14,8 @@ namespace {
 constexpr uint32_t kNarrowestInt8Row = 3;
 // Biases, gains and lone numbers cost few bytes, and a model may need all of their digits.
 constexpr uint64_t kFewestFloatsWorthRounding = 4096;
-// At width 16, 2 bits cost 0.26% of the loss. See journal/narrow-rows.md.
+// 2 bits take another 40% off a cold row of width 64, so ask for them if links still limit a job.
+// kAuto never does: they cost up to 0.6% of the loss. See journal/narrow-rows.md.
 constexpr uint32_t kNarrowestRowIn2Bits = 64;
 
 using Way = RoundingPolicy::Way;
@@ -121,7 +122,8 @@ bool RoundingPolicy::MarkRead(std::span<TableKeys> tables, const OpenStep& step)
       // A table that is not trained may hold data, such as ids, which must keep every digit.
       const Bits asked = choice.bits == Bits::kAuto && !choice.is_trained ? Bits::k32 : choice.bits;
       table.coarsest = Mark(*table.spec, asked, Way::kRead, session, step);
-      // Previews may come and go from step to step, which is no reason to fetch rows again.
+      // A step has yet to ask for its preview when it reads, so only the rows that it fetches early
+      // go in 4 bits. Going back to 8 is no reason to fetch those again.
       const Encoding allowed = asked == Bits::kAuto && table.coarsest == Encoding::kInt8
                                    ? std::max(choice.last_read, table.coarsest)
                                    : table.coarsest;

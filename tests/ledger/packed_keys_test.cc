@@ -110,9 +110,9 @@ TEST(PackedKeys, InOrderAreTheFirstAndThenTheirGaps) {
 
 TEST(PackedKeys, AreSortedStablyWhateverTheirSpread) {
   for (int bits = 0; bits < 64; ++bits) {
-    std::vector<uint64_t> keys;
-    for (uint64_t i = 0; i < 65 + 7U * bits; ++i)
-      keys.push_back(Mix(i % 400) >> bits >> (bits % 2 == 0 ? 0 : Mix(i) % 60));
+    std::vector<uint64_t> keys(65 + 7 * bits);
+    for (size_t i = 0; i < keys.size(); ++i)
+      keys[i] = Mix(i % 400) >> bits >> (bits % 2 == 0 ? 0 : Mix(i) % 60);
     const std::vector<uint32_t> order = OrderByKey(TableIdOf("rows"), keys);
     std::vector<uint32_t> expected(keys.size());
     std::iota(expected.begin(), expected.end(), 0);

@@ -8,10 +8,8 @@
 #include "paceline/errors.h"
 #include "rounded_slices.h"
 
-namespace paceline {
+namespace paceline::rounded_slices {
 namespace {
-
-using namespace rounded_slices;
 
 double Dot(std::span<const float> a, std::span<const float> b) {
   return std::inner_product(a.begin(), a.end(), b.begin(), 0.0, std::plus(),
@@ -245,4 +243,4 @@ TEST(TowerInEightBits, StaysFiniteOrIsRefused) {
 }
 
 }  // namespace
-}  // namespace paceline
+}  // namespace paceline::rounded_slices

@@ -8,12 +8,10 @@
 #include "paceline/errors.h"
 #include "rounded_slices.h"
 
-namespace paceline {
+namespace paceline::rounded_slices {
 namespace {
 
 using testing::ElementsAre;
-using namespace rounded_slices;
-
 TEST(Rounding, SixteenBitsGoToTheNearestEvenAndStayFinite) {
   EXPECT_THAT(Rounded({257, 259, -257.5, 0, Limits::max()}, 1, Encoding::kBf16),
               ElementsAre(256, 260, -258, 0, 0x1.fep127F));
@@ -181,4 +179,4 @@ TEST(Rounding, ANarrowAnswerIsAssembledLikeAnExactOne) {
 }
 
 }  // namespace
-}  // namespace paceline
+}  // namespace paceline::rounded_slices
