@@ -4,10 +4,12 @@ import os
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
 import numpy as np
 import psutil
+import pytest
 
 import paceline
 
@@ -31,11 +33,12 @@ def starving(log):
         pid = None
         while pid is None and not is_over.wait(0.005):
             pid = writer_of(log)
-        while not is_over.is_set() and b"listening" not in log.read_bytes()[start:]:
-            os.kill(pid, signal.SIGSTOP)
-            time.sleep(0.15)
-            os.kill(pid, signal.SIGCONT)
-            time.sleep(0.005)
+        with suppress(ProcessLookupError):
+            while not is_over.is_set() and b"listening" not in log.read_bytes()[start:]:
+                os.kill(pid, signal.SIGSTOP)
+                time.sleep(0.15)
+                os.kill(pid, signal.SIGCONT)
+                time.sleep(0.005)
 
     thread = threading.Thread(target=starve)
     thread.start()
@@ -73,6 +76,28 @@ def test_a_loading_replica_shows_its_progress_and_keeps_its_slot(up):
     assert "to replace" not in cluster.run("events")
     assert percents == sorted(percents)
     assert percents[0] < percents[-1]
+
+
+@pytest.mark.parametrize("durability", ["disk", "memory"])
+def test_a_loading_replica_stops_when_told_and_loses_nothing(up, durability):
+    cluster = up(shards=1, replicas=1, durability=durability, checkpoint_every=0, patient=True)
+    fill(cluster)
+    cluster.run("down")
+    log = next(cluster.job.rglob("shard0-a.log"))
+    start = log.stat().st_size
+    with ThreadPoolExecutor() as pool, starving(log):
+        starting = pool.submit(cluster.run, "up")
+        while b"loading" not in log.read_bytes()[start:]:
+            time.sleep(0.05)
+        while (node := find(cluster, "shard0-a"))["loaded_percent"] is None:
+            assert not starting.done()
+        os.kill(node["pid"], signal.SIGTERM)
+        assert starting.exception()
+    assert b"listening" not in log.read_bytes()[start:]
+    node = find(cluster, "shard0-a")
+    assert (node["state"], node["loaded_percent"]) == ("down", None)
+    cluster.run("up")
+    assert cluster.observe("counts", np.arange(0, ROWS, 999)).all()
 
 
 def find(cluster, name):

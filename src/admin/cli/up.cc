@@ -33,21 +33,22 @@ int Up(const UpOptions& options) {
   return 0;
 }
 
-const CliCommand kUp("up", "Start a local cluster, or those of its nodes that are not running",
-                     [](CLI::App& app) {
-                       auto options = std::make_shared<UpOptions>();
-                       AddJobOption(app, options->job);
-                       AddShapeOptions(app, options->shape);
-                       app.add_flag("--supervise", options->supervise, "Restart nodes that die");
-                       app.add_option("--checkpoint-every", options->checkpoint_every,
-                                      "Keep three checkpoints in the job's folder, until `down` "
-                                      "(default: 600 in memory, else 0 for never)")
-                           ->type_name("SECONDS")
-                           ->check(CLI::Range(0.0, 1e9));
-                       AddTimeoutOption(app, options->timeout);
-                       AddJsonFlag(app, options->json);
-                       return [options] { return Up(*options); };
-                     });
+const CliCommand kUp(
+    "up", "Start a local cluster, or those of its nodes that are not running", [](CLI::App& app) {
+      auto options = std::make_shared<UpOptions>();
+      AddJobOption(app, options->job);
+      AddShapeOptions(app, options->shape);
+      app.add_flag("--supervise", options->supervise, "Restart nodes that die");
+      app.add_option("--checkpoint-every", options->checkpoint_every,
+                     "Keep three checkpoints in the job's folder, until `down` "
+                     "(default: 600 in memory, else 0 for never)")
+          ->type_name("SECONDS")
+          ->check(CLI::Range(0.0, 1e9));
+      AddTimeoutOption(app, options->timeout)
+          ->description("Give up after this many seconds in which no replica reads its disk");
+      AddJsonFlag(app, options->json);
+      return [options] { return Up(*options); };
+    });
 
 }  // namespace
 }  // namespace paceline

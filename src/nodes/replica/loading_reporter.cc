@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
+#include <cstdlib>
 #include <mutex>
 
 #include "core/protocol/timing/replication.h"
 #include "runtime/net/network.h"
+#include "runtime/net/process.h"
 
 namespace paceline {
 namespace {
@@ -19,6 +21,13 @@ bool Sleep(const std::stop_token& stop) {
                                                  [&] { return stop.stop_requested(); });
 }
 
+// A load can take minutes. The replica has nothing yet that its disk lacks, so it need not finish.
+void ExitIfTold() {
+  if (!WaitForStopSignal(Duration::zero())) return;
+  spdlog::info("stopping before it has loaded its disk");
+  std::_Exit(0);
+}
+
 void Report(const std::stop_token& stop, const Job& job, Peer self, pb::Loading loading,
             const FolderDisk& disk) {
   if (!Sleep(stop)) return;
@@ -29,6 +38,7 @@ void Report(const std::stop_token& stop, const Job& job, Peer self, pb::Loading 
   for (const pb::Node& node : coordinators) network.Introduce(node);
   network.Start({});
   do {
+    ExitIfTold();
     loading.set_bytes(disk.loaded_bytes());
     Message message;
     *message.envelope.mutable_loading() = loading;
