@@ -233,7 +233,8 @@ class Supply:
 
     def _tell_of_wait(self) -> None:
         if not self._has_told_of_wait:
-            log(f"waiting for {self._source.unfinished[0]}, which may still be being written")
+            path = self._source.unfinished[0]
+            log(f"waiting for {path}, which may still be being written or moved")
         self._has_told_of_wait = True
 
 
