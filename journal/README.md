@@ -163,6 +163,11 @@ The first three tell of the adapter up to 0.7.0, which guessed.
 - [Repeatable edits among many workers](repeatable-edits.md)
 - [What became of a step, or of a write](step-fates.md)
 - [Where a preview departed from its commit](true-previews.md)
+- [Why previews made bursts of loss](bursts-of-loss.md)
+- [A clip by default for large fleets under Shampoo](default-clip.md)
+- [A preview under a clip](clipped-previews.md)
+- [The age of previewed rows](age-of-previewed-rows.md)
+- [Quicker previews](quicker-previews.md)
 - [The work after 0.8.0 that was not released](unreleased-after-0.8.0.md)
 
 ## Evidence
