@@ -13,6 +13,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Early rows](early-rows.md), and [with no help from the script](rows-with-no-help.md)
 - [Questions at a script's start](questions-at-the-start.md)
 - [Rounding what crosses a link](rounding.md)
+- [Narrow rows](narrow-rows.md)
 - [A step in two parts, each sent once](steps-in-two-parts.md)
 - [One sum from a host in each wave](one-sum-a-wave.md)
 - [A short exchange](short-exchange.md)

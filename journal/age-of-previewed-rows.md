@@ -35,6 +35,9 @@ That is nothing in the race, and the whole difference, as before, if all rows ar
 
 The version that a read reports is still that of its oldest part, so P2 is judged as before.
 
+On real processes, with 4 workers, DCN and a clip, two seeds ended at 0.53398 with previews and 0.53384 exact, at 94 and 112 ms a clock.
+With 800 workers the defaults ended at 0.4766, where previews had had 0.4838 and exact reads 0.4775. That was another seed, with a clip, and with all the other changes of this release.
+
 ## Late shards
 
 One late shard made a whole tower count as old as the commit, and the table's last row shows what such a false age costs. A tower's age is now the mean over its weights. A shard that is always late is then damped less than its own part would deserve.

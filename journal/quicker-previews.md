@@ -31,7 +31,7 @@ A relay gave up on a shard after three times the median's wait, or 50 ms. The ho
 Among 64 machines that lose cores to others, one is often late.
 
 So a relay now waits with all its patience, unless that shard was late in the wave before too. A shard that is always slow costs one long wait, and then as little as before.
-The simulator shows both cases. **This rests on that reasoning, and was not timed by itself on a fleet.**
+The simulator shows both cases. With 800 workers on 64 shards, fresh examples then rose from 46 to 82%. That run also had [the towers' new age](age-of-previewed-rows.md#late-shards), which raises the same figure, so **this change was not measured by itself.**
 
 ## Where previews do not pay
 
