@@ -20,7 +20,7 @@ class Entry:
     step: Step | None = None  # None while it waits for one.
     given: Any = None  # As the first body had it, if the source holds that object too.
     is_repeat: bool = False
-    is_spent: bool = False  # A body has had an iterator in it, of which there is no copy.
+    is_spent: bool = False  # A body has had an iterator or a graph in it, which has no copy.
     # These two are of a dropped step whose last batch it was.
     drop: Ticket | None = None
     cursor: bytes | None = None
@@ -97,7 +97,7 @@ class Account:
             (batch, spare), is_spent = tee(batch), False
         else:
             spare = self._spares.of(batch)
-            is_spent = self._spares.shares_iterator or isinstance(batch, Iterator)
+            is_spent = self._spares.is_partial or isinstance(batch, Iterator)
         entry.batch, entry.step, entry.is_spent = spare, step, is_spent
         entry.acknowledge_drop()
         return batch
@@ -147,8 +147,9 @@ class Account:
     def _give_up(self, entry: Entry) -> None:
         self.leave_out(entry)
         raise StepDropped(
-            "a batch was not saved, and cannot come again, since it holds an iterator that the "
-            "loop has had. Give that part as a list. If the loop goes on, it is without that batch"
+            "a batch was not saved, and cannot come again, since it holds an iterator or an "
+            "autograd graph that the loop has had. Give that part as a list, or detach() it and "
+            "run trained layers in the loop. If the loop goes on, it is without that batch"
         )
 
     def _take_back(self, step: Step) -> None:

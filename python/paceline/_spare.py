@@ -41,10 +41,10 @@ class Spares:
         self._copies: dict[int, Any] = {}
         self._arrays = 0
         self._devices: set[Any] = set()  # Whose tensors the copy has met.
-        self.shares_iterator = False  # The latest copy does, with its batch.
+        self.is_partial = False  # The latest copy shares an iterator, or lacks a graph.
 
     def of(self, batch: Any) -> Any:
-        self.shares_iterator = False
+        self.is_partial = False
         try:
             spare = self._copied(batch, 0)
             for device in self._devices if self._of_buffers else ():
@@ -108,7 +108,7 @@ class Spares:
             spare.clear()
             spare.extend(self._copied(each, depth) for each in value)
         elif isinstance(value, Iterator) and is_standard(value) and not depth:
-            spare, self.shares_iterator = iter(list(value)) if self._of_buffers else value, True
+            spare, self.is_partial = iter(list(value)) if self._of_buffers else value, True
         elif isinstance(value, type):
             pass
         elif dataclasses.is_dataclass(value) or isinstance(
@@ -135,6 +135,7 @@ class Spares:
             return tensor
         if self._of_buffers and tensor.grad_fn is not None:  # Its gradient must reach the model.
             return tensor.clone()
+        self.is_partial |= tensor.grad_fn is not None  # backward() frees its graph.
         return tensor.detach().clone().requires_grad_(tensor.requires_grad)
 
     def _copy_array(self, array: Any, depth: int) -> Any:

@@ -204,3 +204,14 @@ def test_rows_that_load_has_looked_up_are_refused(worker, options):
     loop = iter(optimizer.steps(a_pass(), load=lambda it: model.user(IDS[it, 0]), **options))
     with pytest.raises(paceline.InvalidArgument, match="looked up outside this batch"):
         next(loop).sum().backward()
+
+
+def test_a_batch_of_the_scripts_own_never_comes_again_without_its_graph(worker):
+    model, optimizer = tower_of_two(worker)
+    batches = (model[0](ids.float()) for ids in BATCHES)
+    with pytest.raises(paceline.StepDropped, match="detach"):
+        for at, hidden in enumerate(optimizer.steps(batches)):
+            model[1](hidden).square().mean().backward()
+            if at == 2:
+                command(worker.job, "evict", "w")
+            optimizer.step()
