@@ -59,9 +59,10 @@ def ids_in(table):
 
 
 def assert_most_came_early(fetched_early):
-    """Near a pass's end, a worker holds no batch ahead."""
-    first = USERS.index(fetched_early[0])
-    assert fetched_early[:15] == USERS[first : first + 15]
+    """A worker holds a batch ahead once it has seen a step saved that asks for one, until near the
+    pass's end. So its first look may find a batch by luck, and its second none."""
+    first = USERS.index(fetched_early[1])
+    assert fetched_early[1:16] == USERS[first : first + 15]
 
 
 SOURCES = {
@@ -207,11 +208,13 @@ def test_rows_that_load_has_looked_up_are_refused(worker, options):
 
 
 def test_a_batch_of_the_scripts_own_never_comes_again_without_its_graph(worker):
-    model, optimizer = tower_of_two(worker)
-    batches = (model[0](ids.float()) for ids in BATCHES)
-    with pytest.raises(paceline.StepDropped, match="detach"):
-        for at, hidden in enumerate(optimizer.steps(batches)):
+    def evicted_once():
+        for at, hidden in enumerate(optimizer.steps(model[0](it.float()) for it in BATCHES)):
             model[1](hidden).square().mean().backward()
             if at == 2:
                 command(worker.job, "evict", "w")
             optimizer.step()
+
+    model, optimizer = tower_of_two(worker)
+    with pytest.raises(paceline.StepDropped, match="detach"):
+        evicted_once()
