@@ -91,6 +91,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Increments, and checkpoints that share rows](increments.md)
 - [Buckets](object-storage.md)
 - [Snapshots and followers](followers.md)
+- [A gate before serving](promotion.md)
 - [Starting rows that do not fit one step](loading-large-tables.md)
 - [Restarts of large replicas, and followers that cost nothing](quick-restarts.md)
 

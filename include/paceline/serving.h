@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -59,9 +60,23 @@ struct FollowOptions {
   std::chrono::duration<double> interval{0.25};  // From one look at the job to the next.
   Timeout timeout = {};                          // For the first version.
   bool averaged = false;  // Moving averages in place of the weights, for the tables that keep one.
+  // Serves only what `promote` has named, and is refused if that is nothing. `wait` then gives the
+  // promoted version, or throws why it cannot. `staleness` is how long ago latest() was known to be
+  // that version.
+  bool promoted = false;
 };
 
 // Returns once it has a first version, and has caught up with what was trained meanwhile.
 PACELINE_API Follower follow(const std::string& job, const FollowOptions& options = {});
+
+struct PromoteOptions {
+  std::optional<uint64_t> version = {};  // That was validated. A file of another one is refused.
+  Timeout timeout = {};
+};
+
+// Has the job's gated followers serve this export or increment, and returns its version. They read
+// it at the same path, so keep it and what it builds on. It needs the operator's credentials.
+PACELINE_API uint64_t promote(const std::string& job, const std::string& path,
+                              const PromoteOptions& options = {});
 
 }  // namespace paceline

@@ -52,6 +52,22 @@ TEST_F(Rollback, WorkersGoOnFromTheCheckpointInEveryMode) {
   EXPECT_EQ(deaths(), 0);
 }
 
+TEST_F(Rollback, KeepsTheLatestPromotionAsFailoversDo) {
+  Start(2);
+  job_->admin().Promote(5);
+  Await("the promotion", [&] { return ledger().promotion().version() == 5; });
+  const SavedJob& saved = SaveAndGoOn();
+  job_->admin().Promote(3);
+  job_->ActiveCoordinator().Kill();
+  job_->Primary(0).Kill();
+  Await(
+      "the promotion", [&] { return ledger().promotion().version() == 3; }, 30s);
+  RollBackTo(saved);
+  AwaitProgress();
+  Observe();
+  EXPECT_EQ(ledger().promotion().path(), "/exports/3");
+}
+
 class LockstepRollback : public Rollback {
  protected:
   // Returns once the first rank is in a step that takes this much longer, and the job is back.

@@ -30,6 +30,7 @@ The fields of --json:
   pending          Null, or the mode, bound and boundary of a switch that a worker has yet to reach
   version, examples
                    Rounds and examples committed
+  promoted         Null, or the version, path and unix_millis of the latest `promote`
   min_clock, median_clock, max_clock, horizon
                    The minimum, the median, the highest clock begun, and the highest that may be
   can_commit       False while a fault stops commits, or if for 5 s no round has moved

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "client/serving/promotion.h"
 #include "client/serving/tracker.h"
 #include "runtime/config/job.h"
 
@@ -39,6 +40,7 @@ class Follower::State {
         job_file_(job.file),
         tables_(options.tables),
         averaged_(options.averaged),
+        gate_(options.promoted ? std::make_unique<PromotionLoader>(tables_) : nullptr),
         identity_(IdentityOf(job)),
         tracker_(std::make_unique<Tracker>(job_file_, tables_, averaged_)),
         thread_(std::bind_front(&State::Run, this)) {}
@@ -62,7 +64,8 @@ class Follower::State {
     while (!changed_.wait_until(lock,
                                 std::min(deadline.value_or(Time::max()), Now() + kInterruptPeriod),
                                 [&] { return fresh_at_ >= asked; })) {
-      if (!latest_ && refusal_) std::rethrow_exception(refusal_);
+      if (refusal_ && (!latest_ || (gate_ && refused_at_ >= asked)))
+        std::rethrow_exception(refusal_);
       tracker_->ThrowIfRefused(refused_views);
       if (deadline && Now() >= *deadline) {
         tracker_->ThrowIfRefused(0);
@@ -129,11 +132,11 @@ class Follower::State {
     } catch (const Interrupted&) {
       return false;
     } catch (const Unavailable& error) {
-      NoteTrouble(error, nullptr);
+      NoteTrouble(start, error, nullptr);
     } catch (const SnapshotLost& error) {
-      NoteTrouble(error, nullptr);
+      NoteTrouble(start, error, nullptr);
     } catch (const std::exception& error) {
-      NoteTrouble(error, std::current_exception());
+      NoteTrouble(start, error, std::current_exception());
     }
     return false;
   }
@@ -141,6 +144,7 @@ class Follower::State {
   void Look(Time start) {
     const Version needed = tracker_->NeededVersion();
     job_seen_at_ = Now();
+    if (gate_) return LookAtPromotion(start);
     needs_[needed] = start;
     std::unique_lock lock(mutex_);
     if (!copied_ || *copied_ < needed) {
@@ -164,11 +168,22 @@ class Follower::State {
     changed_.notify_all();
   }
 
-  void NoteTrouble(const std::exception& error, std::exception_ptr refusal) {
+  void LookAtPromotion(Time start) {
+    std::optional<Model> model = gate_->Load(tracker_->Promotion());
+    const std::scoped_lock lock(mutex_);
+    if (model) latest_.swap(model);  // The old one is freed outside the lock.
+    fresh_at_ = start;
+    trouble_.clear();
+    changed_.notify_all();
+  }
+
+  void NoteTrouble(Time start, const std::exception& error, std::exception_ptr refusal) {
     needs_.clear();
     const std::scoped_lock lock(mutex_);
     refusal_ = std::move(refusal);
-    if (std::exchange(trouble_, error.what()).empty() && latest_) {
+    refused_at_ = start;
+    const std::string before = std::exchange(trouble_, error.what());
+    if (latest_ && (before.empty() || (gate_ && refusal_ && before != trouble_))) {
       tracker_->Log(fmt::format("the follower stays at version {} for now: {}", latest_->version(),
                                 trouble_));
     }
@@ -178,6 +193,7 @@ class Follower::State {
   const std::string job_file_;
   const std::vector<std::string> tables_;
   const bool averaged_;
+  const std::unique_ptr<PromotionLoader> gate_;  // With one, nothing comes from the replicas.
   // The thread's own.
   std::vector<std::string> identity_;
   std::optional<std::vector<std::string>> successor_;
@@ -193,6 +209,7 @@ class Follower::State {
   Time wanted_at_ = Now();  // When somebody last began to wait.
   std::string trouble_;
   std::exception_ptr refusal_;  // An error that waiting may not mend.
+  Time refused_at_;             // When the look that met it began.
 
   std::jthread thread_;
 };
@@ -205,6 +222,10 @@ Follower follow(const std::string& job, const FollowOptions& options) {
   if (!(options.interval.count() >= 0.01 && options.interval <= kLongestInterval)) {
     throw InvalidArgument(fmt::format("interval must be from 0.01 to {} seconds, not {}",
                                       kLongestInterval.count(), options.interval.count()));
+  }
+  if (options.promoted && options.averaged) {
+    throw InvalidArgument(
+        "a promoted export is served as it is. Leave out `averaged` here, and give it to `export`");
   }
   Follower follower(std::make_shared<Follower::State>(LoadJob(job), options));
   const Deadline deadline = DeadlineAfter(options.timeout);

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -69,5 +70,9 @@ struct Model::State {
 
   static inline std::atomic<uint64_t> made = 0;
 };
+
+// Copies the `wanted` tables of an export, or all if that is empty.
+Model LoadModel(const std::set<TableId>& wanted, const ExportHead& head,
+                const std::function<void(const VisitSection&)>& for_each_section);
 
 }  // namespace paceline

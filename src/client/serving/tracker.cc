@@ -51,6 +51,10 @@ Version Tracker::NeededVersion() {
       [](const Session& session) { return session.view().tables_changed(); });
 }
 
+pb::Promotion Tracker::Promotion() const {
+  return observer_->driver.With([](const Session& session) { return session.view().promotion(); });
+}
+
 // A client knows only the latest tables. None if those are not the tables of that version.
 std::optional<Catalog> Tracker::CatalogAt(Version version, LearningRates& rates) {
   return observer_->driver.With([&](const Session& session) -> std::optional<Catalog> {

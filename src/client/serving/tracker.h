@@ -20,6 +20,8 @@ class Tracker {
 
   // The version that a copy needs, to hold all that has been acknowledged.
   Version NeededVersion();
+  // As of the last call of that.
+  pb::Promotion Promotion() const;
   // Fetches a snapshot of the `needed` version, or one that is no older than `max_age`, or else the
   // newest that the job can give. None if it must be tried again. After an error it can be, too.
   std::optional<Model> Advance(Version needed, Duration max_age);

@@ -16,6 +16,8 @@ void AddLedger(const pb::Status& status, Metrics& metrics) {
   if (const auto bound = BoundAt(status.schedule(), status.minimum())) {
     metrics.Gauge("bound", "The bound at the minimum clock: 0 is lockstep, -1 is async", *bound);
   }
+  metrics.Gauge("promoted_version", "The version that gated followers serve, or 0",
+                status.promotion().version());
 }
 
 void AddWorkers(const pb::Status& status, Metrics& metrics) {

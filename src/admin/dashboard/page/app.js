@@ -60,6 +60,7 @@ function showFigures(state) {
     spread: state.min_clock === null ? "–" : `${state.min_clock} to ${state.max_clock}`,
     age: recent((sample) => sample.read_age, (age) => `${age.toFixed(1)} clocks`),
     fresh: state.fresh_share === null ? "–" : percent(state.fresh_share),
+    promoted: state.promoted?.version ?? "–",
   };
   for (const part of ["compute", "quorum", "transfer", "commit"]) {
     figures[part] = recent(

@@ -44,7 +44,10 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
       table.clear_former_options();
     }
   }
-  if (!beat.has_worker()) return;
+  if (!beat.has_worker()) {
+    if (state.has_promotion()) *view.mutable_promotion() = state.promotion();
+    return;
+  }
   if (state.has_loss_scale()) *view.mutable_loss_scale() = state.loss_scale();
   const pb::WorkerRecord* worker = ledger.FindWorker(beat.worker().name());
   if (worker == nullptr || worker->member() != beat.worker().member()) {

@@ -120,6 +120,11 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
       outcome.set_notice(Retire(command.retire()));
       return note("pass", fmt::format("retired {} of pass '{}'", outcome.notice(),
                                       command.retire().pass()));
+    case pb::Command::kPromote:
+      *state_.mutable_promotion() = command.promote();
+      state_.mutable_promotion()->set_unix_millis(unix_millis_);
+      return note("promotion", fmt::format("promoted version {}, in {}",
+                                           command.promote().version(), command.promote().path()));
     case pb::Command::kCheckpoint:
       effect.checkpoint = true;
       return note("checkpoint", "began a checkpoint");

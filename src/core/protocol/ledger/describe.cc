@@ -12,6 +12,7 @@ void DescribeLedger(const pb::LedgerState& state, pb::Status& status) {
   status.set_median(state.median());
   status.set_horizon(state.horizon());
   status.set_examples(state.examples());
+  if (state.has_promotion()) *status.mutable_promotion() = state.promotion();
   *status.mutable_settings() = state.settings();
   for (const pb::TableRecord& table : state.tables()) {
     if (!IsDropped(table)) *status.add_tables() = table;

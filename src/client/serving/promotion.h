@@ -1,0 +1,40 @@
+// The gate before serving: the ledger names one export, and gated followers serve nothing else.
+// See journal/promotion.md.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "core/base/time.h"
+#include "core/model/table_spec.h"
+#include "core/protocol/wire/ledger.pb.h"
+#include "paceline/serving.h"
+
+namespace paceline {
+
+// Reads all of the export, so that one which no follower could load is refused here.
+pb::Command PromoteCommand(const std::string& path, std::optional<uint64_t> version);
+
+// Loads each promoted export once.
+class PromotionLoader {
+ public:
+  // No `tables` means all.
+  explicit PromotionLoader(const std::vector<std::string>& tables);
+
+  // None if this is the promotion that it loaded last. Throws if there is none, or if the files do
+  // not hold exactly the weights that were promoted.
+  std::optional<Model> Load(const pb::Promotion& promotion);
+
+ private:
+  Model Read(const pb::Promotion& promotion) const;
+
+  std::set<TableId> wanted_;
+  std::string loaded_;  // Promotions, serialized.
+  std::string failed_;
+  std::string failure_;
+  Time retry_at_;
+};
+
+}  // namespace paceline

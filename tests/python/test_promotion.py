@@ -1,0 +1,181 @@
+"""A gated follower serves what was promoted, and nothing else, whatever is lost."""
+
+import os
+import shutil
+
+import numpy as np
+import pytest
+
+import paceline
+
+
+class Team:
+    """Its row and its tower each count the job's steps."""
+
+    def __init__(self, cluster, folder):
+        self.cluster, self.job, self.folder = cluster, cluster.job, folder
+        folder.mkdir()
+
+    def train(self, steps=1):
+        with self.cluster.connect("worker") as worker:
+            worker.sparse("rows", 1)
+            worker.dense("tower", 1)
+            for _ in range(steps):
+                worker.begin().push({"rows": ([7], [1]), "tower": [1]}).wait(60)
+
+    def export(self, name, since=None):
+        paceline.export(self.folder / name, self.job, since=since and self.folder / since)
+        return self.folder / name
+
+    def promote(self, name, **options):
+        return paceline.promote(self.folder / name, self.job, **options)
+
+    def release(self, name, since=None):
+        self.train()
+        self.export(name, since)
+        return self.promote(name)
+
+    def follow(self, **options):
+        return paceline.follow(self.job, promoted=True, interval=0.02, timeout=60, **options)
+
+
+def steps_in(model):
+    read = model.read({"rows": [7], "tower": None})
+    (steps,) = np.unique(np.append(read["rows"], read["tower"]))
+    return steps
+
+
+@pytest.fixture
+def team(up, tmp_path):
+    return Team(up(patient=True, shards=2), tmp_path / "exports")
+
+
+def test_followers_serve_the_validated_version_and_never_a_later_one(team, monkeypatch):
+    team.train()
+    assert team.cluster.status()["promoted"] is None
+    with pytest.raises(ValueError, match="nothing has been promoted"):
+        team.follow()
+    validated = paceline.load_export(team.export("monday")).version
+    team.train(2)
+    monkeypatch.chdir(team.folder)
+    assert f"version {validated}" in team.cluster.run("promote", "monday", "--version", validated)
+    monkeypatch.chdir("/")
+
+    with team.follow() as follower:
+        first = follower.latest()
+        team.train()
+        team.export("tuesday", since="monday")
+        assert (follower.wait(60).serial, first.version) == (first.serial, validated)
+        assert steps_in(first) == 1
+        shown = team.cluster.status()["promoted"]
+        assert (shown["version"], shown["path"]) == (validated, str(team.folder / "monday"))
+        assert f"Promoted      version {validated}" in team.cluster.run("status")
+
+        team.promote("tuesday")
+        assert (steps_in(follower.wait(60)), steps_in(first)) == (4, 1)
+        team.promote("monday")
+        assert steps_in(follower.wait(60)) == 1
+    assert list(team.follow(tables=["tower"]).latest().tables()) == ["tower"]
+    with pytest.raises(ValueError, match="give it to export"):
+        team.follow(averaged=True)
+
+
+def test_a_promotion_outlives_a_failover_a_rollback_and_a_restart(team):
+    team.release("monday")
+    paceline.checkpoint(team.folder / "saved", team.job)
+    version = team.release("tuesday", since="monday")["version"]
+    with team.follow() as follower:
+        team.cluster.kill_primary()
+        team.train()
+        paceline.restore(team.folder / "saved", team.job, replace=True)
+        assert steps_in(follower.wait(60)) == 2
+        team.cluster.run("down")
+        with pytest.raises(paceline.Unavailable):
+            follower.wait(0.3)
+        assert follower.staleness >= 0.3
+        assert steps_in(follower.latest()) == 2
+        team.cluster.run("up")
+        assert follower.wait(60).version == version
+    assert steps_in(team.follow().latest()) == 2
+
+
+def test_a_job_that_is_rebuilt_from_a_checkpoint_has_promoted_nothing(team, up):
+    team.release("withdrawn")
+    paceline.checkpoint(team.folder / "saved", team.job)
+    team.release("good")
+    with team.follow() as follower:
+        team.cluster.run("down")
+        shutil.rmtree(team.job)
+        up(patient=True, shards=1, replicas=1)
+        paceline.restore(team.folder / "saved", team.job)
+        with pytest.raises(ValueError, match="nothing has been promoted"):
+            follower.wait(60)
+        assert steps_in(follower.latest()) == 2
+        team.promote("good")
+        assert steps_in(follower.wait(60)) == 2
+
+
+def test_a_follower_keeps_its_version_if_the_files_are_not_what_was_promoted(team, capfd):
+    team.release("monday")
+    with paceline.follow(team.job, promoted=True, interval=3600, timeout=60) as follower:
+        team.release("tuesday")
+        team.train()
+        good, path = (team.folder / "tuesday").read_bytes(), team.folder / "tuesday"
+        two = np.float32(2).tobytes()
+        os.replace(team.export("unvalidated"), path)
+        with pytest.raises(ValueError, match="now holds other weights"):
+            follower.wait(60)
+        assert "the follower stays at version" in capfd.readouterr().err
+        with pytest.raises(ValueError, match="now holds other weights"):
+            team.follow()
+        path.write_bytes(good.replace(two, np.float32(3).tobytes()))
+        with pytest.raises(ValueError, match="damaged"):
+            team.follow()
+        path.unlink()
+        with pytest.raises(ValueError, match=r"cannot be loaded from .*tuesday"):
+            team.follow()
+        assert steps_in(follower.latest()) == 1
+        path.write_bytes(good)
+        team.promote("tuesday")
+        assert steps_in(follower.wait(60)) == 2
+
+
+def test_what_could_not_be_served_is_not_promoted(team):
+    version = team.release("monday")["version"]
+    team.train()
+    whole = team.export("tuesday").read_bytes()
+    with pytest.raises(ValueError, match=f"not {version}"):
+        team.promote("tuesday", version=version)
+    damaged = whole.replace(np.float32(2).tobytes(), np.float32(3).tobytes())
+    (team.folder / "damaged").write_bytes(damaged)
+    with pytest.raises(ValueError, match="is damaged"):
+        team.promote("damaged")
+    team.export("orphan", since="tuesday")
+    for name in "tuesday", "damaged":
+        (team.folder / name).unlink()
+    with pytest.raises(ValueError, match="builds on is missing"):
+        team.promote("orphan")
+    with pytest.raises(ValueError, match="absent"):
+        team.promote("absent")
+    assert team.cluster.status()["promoted"]["version"] == version
+
+
+def test_an_export_does_not_replace_what_the_promoted_version_needs(team):
+    team.release("monday")
+    team.release("tuesday", since="monday")
+    for name in "monday", "tuesday":
+        with pytest.raises(ValueError, match="which is promoted"):
+            team.export(name)
+    team.release("wednesday")
+    team.export("monday")
+    assert steps_in(team.follow().latest()) == 3
+
+
+def test_an_export_in_a_bucket_is_promoted(team, bucket):
+    team.train()
+    paceline.export(bucket / "monday", team.job)
+    team.train()
+    paceline.export(bucket / "tuesday", team.job, since=bucket / "monday")
+    team.train()
+    paceline.promote(bucket / "tuesday", team.job)
+    assert steps_in(team.follow().latest()) == 2
