@@ -108,6 +108,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Coming from TorchRec](torchrec.md)
 - [ONNX, and a follower's time for a request](onnx-and-requests.md)
 - [Saying why a job is slow](why-a-job-is-slow.md)
+- [Metrics by name](named-metrics.md)
 - [The contract, tried from outside](adapter-from-outside.md)
 - Where the old scripts went: [loops and schedules](adapter-bugs-loop.md), [tables](adapter-bugs-tables.md), [starts, edits and epochs](adapter-bugs-state.md)
 

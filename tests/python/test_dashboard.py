@@ -79,6 +79,22 @@ def test_shows_the_rates_in_force_and_each_passs_progress(up, browser):
         assert page.texts("#rates li") == ["0.125scheduled", "0.5idle"]
 
 
+def test_charts_each_named_metric(up, browser):
+    cluster = up(shards=1, replicas=1)
+    page = Page(browser, cluster)
+    page.log_in()
+    with cluster.connect("w") as worker:
+
+        def has_charts():
+            worker.begin().push({}, metrics={MARKUP: 0.5, "__proto__": 1, "ctr": 2}).wait()
+            return len(page.texts("#metrics .series")) == 3
+
+        page.until(has_charts)
+    assert page.texts("#metrics h2") == [MARKUP, "__proto__", "ctr"]
+    assert page.texts("#injected") == []
+    assert browser.get_log("browser") == []
+
+
 def test_follows_the_job_and_switches_its_mode(up, browser):
     cluster = up(shards=2, mode=3)
     page = Page(browser, cluster)

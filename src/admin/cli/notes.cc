@@ -39,7 +39,7 @@ The fields of --json:
   fresh_share, quorum
                    The share of examples on a fresh tower, and the workers that a round waits for
   workers          name, rank, clock, state (live, parked, dead or left), waited_for, cut_from,
-                   kept_out, step_seconds and totals
+                   kept_out, step_seconds and totals, with each named metric's sum and examples
   nodes            name, role, shard, leader, state, address, http, zone, data_dir, version and pid
   evicted_rows     Rows that have gone to make room, as for max_rows
   settings, tables, passes
@@ -47,8 +47,8 @@ The fields of --json:
   unlisted_workers, unlisted_passes
                    Departed workers and finished passes beyond the setting departed_kept
 With --interval or --watch, each line is one report. It also has examples_per_second,
-commits_per_second, blocked_share, input_share, step_seconds, read_age, loss, bound_by and
-bottleneck. If no node answers, the ledger's fields are null.
+commits_per_second, blocked_share, input_share, step_seconds, read_age, loss, metrics, bound_by
+and bottleneck. If no node answers, the ledger's fields are null.
 
 A node's state:
   ok               It answers, and has caught up

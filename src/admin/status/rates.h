@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -27,7 +28,8 @@ struct Rates {
   std::optional<double> loss;
   std::optional<double> input_share;
   std::optional<Bottleneck> bottleneck;
-  StepTime step_time;  // Empty if no step has ended.
+  StepTime step_time;                     // Empty if no step has ended.
+  std::map<std::string, double> metrics;  // The means of those that workers have named.
 };
 Rates RatesBetween(const Report& earlier, const Report& later);
 

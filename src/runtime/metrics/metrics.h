@@ -17,8 +17,8 @@ class Metrics {
     Add(prometheus::MetricType::Gauge, name, help, std::move(labels)).gauge.value =
         static_cast<double>(value);
   }
-  void Counter(const std::string& name, const std::string& help, auto value) {
-    Add(prometheus::MetricType::Counter, name + "_total", help, {}).counter.value =
+  void Counter(const std::string& name, const std::string& help, auto value, Labels labels = {}) {
+    Add(prometheus::MetricType::Counter, name + "_total", help, std::move(labels)).counter.value =
         static_cast<double>(value);
   }
 

@@ -43,31 +43,34 @@ class Monitor {
 std::string UrlOf(const NodeSpec& node, const Credentials& credentials);
 Address HttpAddressOf(const NodeSpec& node);
 
-// The probes of the two kinds of node. Nothing that they tell is a user's text.
+// The probes of the two kinds of node. The only user's text that they tell is metrics' names.
 Health ProbeReplica(const pb::ReplicaBeat& report, Metrics& metrics);
 
 // Prometheus takes a counter that falls for a restart. A rollback lowers the job's totals, and a
 // negative loss the sum of losses, so only their rises are counted.
 class RisingCounters {
  public:
+  struct Course {
+    double last = 0;
+    double risen = 0;
+    double fallen = 0;
+
+    void MoveTo(double now) {
+      fallen += std::max(last - now, 0.0);
+      last = now;
+      risen = std::max(risen, now + fallen);
+    }
+  };
+
   // Returns how far the value has fallen in all.
   double Add(const std::string& name, const std::string& help, auto value, Metrics& metrics) {
     Course& course = courses_[name];
-    const auto now = static_cast<double>(value);
-    course.fallen += std::max(course.last - now, 0.0);
-    course.last = now;
-    course.risen = std::max(course.risen, now + course.fallen);
+    course.MoveTo(static_cast<double>(value));
     metrics.Counter(name, help, course.risen);
     return course.fallen;
   }
 
  private:
-  struct Course {
-    double last = 0;
-    double risen = 0;
-    double fallen = 0;
-  };
-
   std::map<std::string, Course> courses_;
 };
 
@@ -77,11 +80,13 @@ class CoordinatorProbe {
 
  private:
   void Accumulate(const pb::Status& status);
+  void AddNamedMetrics(Metrics& metrics);
 
   // Workers leave and restart, but a counter must never fall.
   pb::WorkerTotals fleet_;
   std::map<std::string, pb::WorkerTotals> counted_;
   RisingCounters counters_;
+  std::map<std::string, RisingCounters::Course> named_sums_;
 };
 
 }  // namespace paceline

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "core/protocol/ledger/schedule.h"
 #include "core/protocol/wire/capacity.h"
@@ -115,6 +116,30 @@ void CoordinatorProbe::Accumulate(const pb::Status& status) {
   counted_ = std::move(counted);
 }
 
+// A name goes with the last worker that has reported it, and leaves room for others.
+void CoordinatorProbe::AddNamedMetrics(Metrics& metrics) {
+  std::set<std::string_view> in_use;
+  for (const auto& [worker, totals] : counted_) {
+    for (const auto& [name, metric] : totals.metrics()) in_use.insert(name);
+  }
+  for (const auto& [name, metric] : fleet_.metrics()) named_sums_[name].MoveTo(metric.sum());
+  std::erase_if(named_sums_, [&](const auto& each) {
+    return !in_use.contains(each.first) && fleet_.mutable_metrics()->erase(each.first) > 0;
+  });
+  for (const auto& [name, sum] : named_sums_) {
+    metrics.Counter("worker_metric_examples", "Examples for which a named metric was reported",
+                    fleet_.metrics().at(name).examples(), {{"metric", name}});
+  }
+  for (const auto& [name, sum] : named_sums_) {
+    metrics.Counter("worker_metric", "The sum of its values for those examples", sum.risen,
+                    {{"metric", name}});
+  }
+  for (const auto& [name, sum] : named_sums_) {
+    metrics.Counter("worker_negative_metric", "What negative values take from that sum", sum.fallen,
+                    {{"metric", name}});
+  }
+}
+
 Health CoordinatorProbe::operator()(const pb::Status& status, bool etcd_answers, Metrics& metrics) {
   metrics.Gauge("active", "1 on the active coordinator", status.active());
   metrics.Gauge("etcd_answers", "1 if etcd answered the last request", etcd_answers);
@@ -127,6 +152,7 @@ Health CoordinatorProbe::operator()(const pb::Status& status, bool etcd_answers,
     AddWorkers(status, metrics);
     Accumulate(status);
     AddTotals(status, fleet_, counters_, metrics);
+    AddNamedMetrics(metrics);
     AddShards(status, metrics);
   }
   if (!etcd_answers) return {false, "etcd does not answer"};

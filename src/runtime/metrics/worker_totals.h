@@ -4,6 +4,9 @@
 
 namespace paceline {
 
+// Each worker has its own limit, but workers need not agree on their names.
+constexpr size_t kMaxMetricsOfFleet = 256;
+
 inline void AddGrowth(const pb::WorkerTotals& from, const pb::WorkerTotals& to,
                       pb::WorkerTotals& sum) {
   sum.set_steps(sum.steps() + to.steps() - from.steps());
@@ -17,6 +20,16 @@ inline void AddGrowth(const pb::WorkerTotals& from, const pb::WorkerTotals& to,
   sum.set_read_age(sum.read_age() + (to.read_age() - from.read_age()));
   sum.set_loss_examples(sum.loss_examples() + to.loss_examples() - from.loss_examples());
   sum.set_loss(sum.loss() + (to.loss() - from.loss()));
+  for (const auto& [name, now] : to.metrics()) {
+    const auto found = from.metrics().find(name);
+    const auto& then = found != from.metrics().end() ? found->second
+                                                     : pb::WorkerTotals::Metric::default_instance();
+    const bool has_room = sum.metrics().size() < kMaxMetricsOfFleet || sum.metrics().contains(name);
+    if (now.examples() <= then.examples() || !has_room) continue;
+    pb::WorkerTotals::Metric& metric = (*sum.mutable_metrics())[name];
+    metric.set_sum(metric.sum() + (now.sum() - then.sum()));
+    metric.set_examples(metric.examples() + now.examples() - then.examples());
+  }
 }
 
 }  // namespace paceline

@@ -63,3 +63,16 @@ def test_a_slow_loader_its_rank_and_the_loss_are_shown(up, is_shared):
     assert (fast["rank"], slow["rank"]) == (0, 1)
     assert slow["input_seconds"] >= 2 * SECONDS_TO_LOAD * (slow["steps"] - 2) > 0
     assert report["loss"] == pytest.approx(LOSS)
+
+
+def test_a_step_reports_the_mean_of_its_batches_metrics(job, worker):
+    model = torch.nn.Linear(1, 1)
+    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters()), model, worker)
+    for batch in optimizer.steps(range(4), accumulate=2):
+        loss = 0 * model(torch.ones(1)).sum() + batch
+        optimizer.backward(loss / 2, 5)
+        with pytest.raises(ValueError, match="'ctr' must be a number"):
+            optimizer.step(metrics={"ctr": torch.ones(2)})
+        optimizer.step(metrics={"ctr": loss} | ({"rare": 7} if batch == 0 else {}))
+    expected = {"ctr": {"sum": 30, "examples": 20}, "rare": {"sum": 70, "examples": 10}}
+    until(lambda: paceline.status(job)["workers"][0]["metrics"] == expected)

@@ -98,6 +98,25 @@ function showPasses(passes) {
   byId("passes").replaceChildren(...[...passes].reverse().sort((a, b) => isDone(a) - isDone(b)).map(line));
 }
 
+// A chart for each name that workers have reported.
+function showMetrics(samples) {
+  const names = [...new Set(samples.flatMap((sample) => Object.keys(sample.metrics)))].sort();
+  const charts = names.map(() => byId("loss-chart").cloneNode());
+  const card = (name, index) => {
+    charts[index].removeAttribute("id");
+    charts[index].setAttribute("aria-label", `${name} over time`);
+    return make("section", { className: "card" }, make("h2", {}, name), charts[index]);
+  };
+  byId("metrics").replaceChildren(...names.map(card));
+  names.forEach((name, index) =>
+    drawSeries(charts[index], samples, {
+      value: ({ metrics }) => (Object.hasOwn(metrics, name) ? metrics[name] : null),
+      format: rounded,
+      empty: "It has been reported only once.",
+    }),
+  );
+}
+
 function showNodes(nodes) {
   const groups = new Map([["coordinator", []], ["etcd", []]]);
   for (const node of nodes) {
@@ -149,6 +168,7 @@ function show(state) {
     format: rounded,
     empty: "No worker has reported a loss with its push.",
   });
+  showMetrics(state.samples);
 }
 
 async function refresh() {
