@@ -25,6 +25,8 @@ a promotion takes an export, so it suits hours and not seconds. A snapshot canno
 - **With nothing promoted, `follow` is refused at once.** Waiting would look like a hang. A follower that already serves keeps its version.
 - **`export` refuses to write over the promoted file or its bases,** since a nightly `export model.safetensors` would do just that. It can know only when it exports from the job. Otherwise followers refuse the new file.
 - **Each promotion is loaded whole,** even an increment on what the follower has. That is the code of `load_export`, and its checksum covers every weight. Applying only the increment would spare the time below and the second copy.
+- **The promoted checksum covers the tables' declarations too.** With the weights alone, a file of the same version and rows but another `init` passed, and gave other values for unseen ids.
+- **A follower asks the ledger again after a load.** Without that, a version that was withdrawn while a slow bucket sent it was served until the next load succeeded. The price is that promotions which come faster than a load keep a follower where it is, and `staleness` shows that.
 - A load that fails is tried again after ten times as long as it took, so a damaged file of 100 GB is not read without end.
 - The adapter fits the model to the promoted export and not to the job, which may by now train another model. It therefore loads all of the export's tables.
 

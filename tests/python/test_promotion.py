@@ -2,6 +2,9 @@
 
 import os
 import shutil
+import subprocess
+import threading
+from urllib.request import urlopen
 
 import numpy as np
 import pytest
@@ -169,6 +172,74 @@ def test_an_export_does_not_replace_what_the_promoted_version_needs(team):
     team.release("wednesday")
     team.export("monday")
     assert steps_in(team.follow().latest()) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see docs/known-issues.md")
+def test_an_export_from_files_does_not_replace_the_promoted_one(team):
+    team.release("monday")
+    team.train()
+    tuesday = team.export("tuesday")
+    with pytest.raises(subprocess.CalledProcessError):
+        team.cluster.run("export", team.folder / "monday", "--from", tuesday)
+
+
+def test_a_file_that_differs_only_in_its_unseen_rows_is_not_served(up, tmp_path):
+    for name, value in ("other", 2), ("validated", 1):
+        cluster = up(patient=True, shards=1, replicas=1)
+        with cluster.connect("worker") as worker:
+            worker.sparse("rows", 1, init=paceline.Constant(value))
+        paceline.export(tmp_path / name, cluster.job)
+        if name == "other":
+            cluster.run("down")
+            shutil.rmtree(cluster.job)
+    paceline.promote(tmp_path / "validated", cluster.job)
+    os.replace(tmp_path / "other", tmp_path / "validated")
+    with pytest.raises(ValueError, match="now holds other weights"):
+        paceline.follow(cluster.job, promoted=True, timeout=60)
+
+
+def test_status_and_prometheus_show_the_promoted_version(team):
+    def scraped():
+        nodes = team.cluster.status()["nodes"]
+        (active,) = (it for it in nodes if it["role"] == "coordinator" and it["leader"])
+        with urlopen(f"http://{active['http']}/metrics") as page:
+            served = dict(line.rsplit(" ", 1) for line in page.read().decode().splitlines())
+        return float(served["paceline_promoted_version"])
+
+    assert scraped() == 0
+    monday = team.release("monday")["version"]
+    assert team.release("tuesday")["version"] == scraped() > monday
+    team.promote("monday")
+    assert team.cluster.status()["promoted"]["version"] == scraped() == monday
+
+
+def test_a_version_that_is_withdrawn_while_it_loads_is_never_served(team, bucket):
+    team.release("good")
+    team.train()
+    paceline.export(bucket / "bad", team.job)
+    is_loading, may_go_on = threading.Event(), threading.Event()
+
+    def stall(method, path):
+        is_loading.set()
+        may_go_on.wait(60)
+
+    with paceline.follow(team.job, promoted=True, interval=3600, timeout=60) as follower:
+        paceline.promote(bucket / "bad", team.job)
+        bucket.relay.fault = stall
+        try:
+            with pytest.raises(paceline.Unavailable):
+                follower.wait(0.01)
+            assert is_loading.wait(60)
+            with pytest.raises(paceline.Unavailable) as late:
+                follower.wait(0.01)
+            team.promote("good")
+            (team.folder / "good").unlink()  # So whatever it loads now, it keeps.
+        finally:
+            may_go_on.set()
+        with pytest.raises(ValueError, match="cannot be loaded"):
+            follower.wait(60)
+        assert steps_in(follower.latest()) == 1
+        assert f"still being read from {bucket / 'bad'}" in str(late.value)
 
 
 def test_an_export_in_a_bucket_is_promoted(team, bucket):

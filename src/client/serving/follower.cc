@@ -70,7 +70,8 @@ class Follower::State {
       if (deadline && Now() >= *deadline) {
         tracker_->ThrowIfRefused(0);
         throw Unavailable(
-            "timed out waiting for the job's newest version: " + tracker_->Obstacle() +
+            (loading_.empty() ? "timed out waiting for the job's newest version: " + tracker_->Obstacle()
+               : "timed out: the promoted version is still being read from " + loading_) +
             (trouble_.empty() ? "" : "; the last try ended with: " + trouble_));
       }
       lock.unlock();
@@ -169,17 +170,30 @@ class Follower::State {
   }
 
   void LookAtPromotion(Time start) {
-    std::optional<Model> model = gate_->Load(tracker_->Promotion());
+    const pb::Promotion promotion = tracker_->Promotion();
+    NoteLoading(promotion.path());
+    std::optional<Model> model = gate_->Load(promotion, [&] {
+      NoteLoading("");
+      tracker_->NeededVersion();
+      return tracker_->Promotion();
+    });
     const std::scoped_lock lock(mutex_);
+    loading_.clear();
     if (model) latest_.swap(model);  // The old one is freed outside the lock.
     fresh_at_ = start;
     trouble_.clear();
     changed_.notify_all();
   }
 
+  void NoteLoading(const std::string& path) {
+    const std::scoped_lock lock(mutex_);
+    loading_ = path;
+  }
+
   void NoteTrouble(Time start, const std::exception& error, std::exception_ptr refusal) {
     needs_.clear();
     const std::scoped_lock lock(mutex_);
+    loading_.clear();
     refusal_ = std::move(refusal);
     refused_at_ = start;
     const std::string before = std::exchange(trouble_, error.what());
@@ -207,6 +221,7 @@ class Follower::State {
   std::optional<Model> latest_;
   Time fresh_at_ = Time::min();
   Time wanted_at_ = Now();  // When somebody last began to wait.
+  std::string loading_;  // The promoted export that is being read.
   std::string trouble_;
   std::exception_ptr refusal_;  // An error that waiting may not mend.
   Time refused_at_;             // When the look that met it began.

@@ -15,6 +15,13 @@ namespace {
 // follower's time.
 constexpr int kRestPerFailedLoad = 10;
 
+// Rows that are in no file come from the tables' declarations, so those count too.
+uint64_t ChecksumOfModel(const ExportHead& head, uint64_t of_weights) {
+  uint64_t checksum = of_weights;
+  for (const auto& [id, spec] : head.catalog) checksum += HashOf(spec.SerializeAsString());
+  return checksum;
+}
+
 }  // namespace
 
 pb::Command PromoteCommand(const std::string& path, std::optional<uint64_t> version) {
@@ -33,7 +40,7 @@ pb::Command PromoteCommand(const std::string& path, std::optional<uint64_t> vers
   pb::Promotion& promotion = *command.mutable_promote();
   promotion.set_path(whole_path);
   promotion.set_version(mark.version);
-  promotion.set_checksum(chain.ForEachSection([](const Section&) {}));
+  promotion.set_checksum(ChecksumOfModel(chain.head(), chain.ForEachSection([](const Section&) {})));
   return command;
 }
 
@@ -48,7 +55,7 @@ PromotionLoader::PromotionLoader(const std::vector<std::string>& tables) {
   for (const std::string& name : tables) wanted_.insert(TableIdOf(name));
 }
 
-std::optional<Model> PromotionLoader::Load(const pb::Promotion& promotion) {
+std::optional<Model> PromotionLoader::Load(const pb::Promotion& promotion, const std::function<pb::Promotion()>& ask_again) {
   if (promotion.path().empty()) {
     throw InvalidArgument(
         "nothing has been promoted in this job. Export a version, validate it, and run `paceline "
@@ -58,10 +65,9 @@ std::optional<Model> PromotionLoader::Load(const pb::Promotion& promotion) {
   if (identity == loaded_) return std::nullopt;
   const Time start = Time::clock::now();
   if (identity == failed_ && start < retry_at_) throw InvalidArgument(failure_);
+  std::optional<Model> model;
   try {
-    Model model = Read(promotion);
-    loaded_ = identity;
-    return model;
+    model = Read(promotion);
   } catch (const Interrupted&) {
     throw;
   } catch (const Unavailable&) {
@@ -73,18 +79,26 @@ std::optional<Model> PromotionLoader::Load(const pb::Promotion& promotion) {
     retry_at_ = start + kRestPerFailedLoad * (Time::clock::now() - start);
     throw InvalidArgument(failure_);
   }
+  const pb::Promotion now = ask_again();
+  if (now.version() != promotion.version() || now.checksum() != promotion.checksum()) {
+    throw Unavailable(fmt::format("version {} was promoted while version {} was being loaded",
+                                  now.version(), promotion.version()));
+  }
+  loaded_ = identity;
+  return model;
 }
 
 Model PromotionLoader::Read(const pb::Promotion& promotion) const {
   const ExportChain chain = ExportChain::Complete({Location::Parse(promotion.path())});
   const ExportMark& mark = chain.head().mark;
-  const auto require_promoted = [&](uint64_t checksum) {
+  const auto require_promoted = [&](uint64_t of_weights) {
+    const uint64_t checksum = ChecksumOfModel(chain.head(), of_weights);
     if (mark.version == promotion.version() && checksum == promotion.checksum()) return;
     throw InvalidArgument(fmt::format(
         "the file now holds other weights, of version {}. Put it back, or promote again",
         mark.version));
   };
-  require_promoted(mark.checksum.value_or(promotion.checksum()));
+  if (mark.checksum) require_promoted(*mark.checksum);
   return LoadModel(wanted_, chain.head(), [&](const VisitSection& write) {
     require_promoted(chain.ForEachSection([&](const Section& section) {
       if (IsInterrupted()) throw Interrupted("interrupted while loading an export");
