@@ -3,6 +3,7 @@
 import json
 import threading
 import time
+from contextlib import ExitStack
 from urllib.request import urlopen
 
 import numpy as np
@@ -71,3 +72,13 @@ def test_bad_metrics_are_refused_and_leave_the_step_open(up):
         worker.begin().push({}, metrics=most).wait(60)
         (shown,) = cluster.status()["workers"]
         assert shown["metrics"] == {name: {"sum": 2 * i, "examples": 2} for name, i in most.items()}
+
+
+def test_status_warns_of_more_names_than_it_shows(up):
+    cluster = up(patient=True, shards=1, replicas=1, mode="async")
+    with ExitStack() as workers:
+        for rank in range(9):
+            assert not [it for it in cluster.status()["warnings"] if "metrics" in it]
+            worker = workers.enter_context(cluster.connect(f"w{rank}"))
+            worker.begin().push({}, metrics={f"{rank}/{i}": i for i in range(32)}).wait(60)
+        assert "288 names of metrics, and only 256 are shown" in str(cluster.status()["warnings"])
