@@ -70,8 +70,9 @@ class Follower::State {
       if (deadline && Now() >= *deadline) {
         tracker_->ThrowIfRefused(0);
         throw Unavailable(
-            (loading_.empty() ? "timed out waiting for the job's newest version: " + tracker_->Obstacle()
-               : "timed out: the promoted version is still being read from " + loading_) +
+            (loading_.empty()
+                 ? "timed out waiting for the job's newest version: " + tracker_->Obstacle()
+                 : "timed out: the promoted version is still being read from " + loading_) +
             (trouble_.empty() ? "" : "; the last try ended with: " + trouble_));
       }
       lock.unlock();
@@ -221,7 +222,7 @@ class Follower::State {
   std::optional<Model> latest_;
   Time fresh_at_ = Time::min();
   Time wanted_at_ = Now();  // When somebody last began to wait.
-  std::string loading_;  // The promoted export that is being read.
+  std::string loading_;     // The promoted export that is being read.
   std::string trouble_;
   std::exception_ptr refusal_;  // An error that waiting may not mend.
   Time refused_at_;             // When the look that met it began.

@@ -40,7 +40,8 @@ pb::Command PromoteCommand(const std::string& path, std::optional<uint64_t> vers
   pb::Promotion& promotion = *command.mutable_promote();
   promotion.set_path(whole_path);
   promotion.set_version(mark.version);
-  promotion.set_checksum(ChecksumOfModel(chain.head(), chain.ForEachSection([](const Section&) {})));
+  promotion.set_checksum(
+      ChecksumOfModel(chain.head(), chain.ForEachSection([](const Section&) {})));
   return command;
 }
 
@@ -55,7 +56,8 @@ PromotionLoader::PromotionLoader(const std::vector<std::string>& tables) {
   for (const std::string& name : tables) wanted_.insert(TableIdOf(name));
 }
 
-std::optional<Model> PromotionLoader::Load(const pb::Promotion& promotion, const std::function<pb::Promotion()>& ask_again) {
+std::optional<Model> PromotionLoader::Load(const pb::Promotion& promotion,
+                                           const std::function<pb::Promotion()>& ask_again) {
   if (promotion.path().empty()) {
     throw InvalidArgument(
         "nothing has been promoted in this job. Export a version, validate it, and run `paceline "

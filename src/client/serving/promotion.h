@@ -25,8 +25,8 @@ class PromotionLoader {
   explicit PromotionLoader(const std::vector<std::string>& tables);
 
   // None if this is the promotion that it loaded last. Throws if there is none, or if the files do
-  // not hold exactly the weights that were promoted. A load takes time, so it ends with `ask_again`,
-  // and throws Unavailable if other weights are promoted by then.
+  // not hold exactly the weights that were promoted. A load takes time, so it ends with
+  // `ask_again`, and throws Unavailable if other weights are promoted by then.
   std::optional<Model> Load(const pb::Promotion& promotion,
                             const std::function<pb::Promotion()>& ask_again);
 
