@@ -40,7 +40,8 @@ The real data is MovieLens 100k: is a rating 4 or more, from eight fields, in on
 
 So **2 bits are not a default.** `bits=2` is there for a job whose links are still full, and narrower rows than 64 then take 4.
 
-A real fleet of 24 workers then ran all the defaults together against `exact=True`, on five seeds: DCN +0.04 ± 0.15, MaskNet -0.12 ± 0.14, DIN -1.0 ± 2.4 and the DLRM +0.09 ± 0.98. Those tables are whitened, and of width 16.
+A real fleet of 24 workers then ran all the defaults together against `exact=True`, on five seeds: DCN +0.04 ± 0.15, MaskNet -0.12 ± 0.14, DIN -1.0 ± 2.4 and the DLRM +0.09 ± 0.98. At width 64 it was -0.23 ± 0.31.
+All those tables are whitened. **Pushes in 4 bits under plain Adagrad have no verdict from a fleet,** since its exact runs filled their disks. That default rests on the imitation and on MovieLens.
 
 ## The rows' encoding
 
@@ -101,7 +102,7 @@ Three runs each under `auto`, in turn, on a quiet machine of 32 cores, just befo
 | `many-ids`, exact on loopback | 58, 63, 64 | 62, 62, 52 | | | | |
 
 The comparison is unfair to the middle three. Afterwards five runs of `miniature` shared the machine with `scale-model`, and before only one did. That may be all of its fall, but we have not shown so.
-In `quick`, which ran alone, a GB costs the workers 3.4 s of CPU and not 3.2, and the replicas 2.0 and not 2.1. The encodings were not run apart, so the bytes of each are only those of the table above.
+In `quick`, which ran alone, a GB costs the workers 3.4 s of CPU and not 3.2, and the replicas 2.0 and not 2.1. The encodings were not run apart.
 
 **`miniature` is no longer limited by its bytes, and misses its goal of 65%.** A read there waits 350 to 500 ms for its preview, and no less in 2 bits.
 Half of a step's rows count as hot, since it has only 512 examples. A host's hint has 13,000 rows and a preview 11,500, which should take 83 ms each way. We did not find the rest.
@@ -111,6 +112,9 @@ Half of a step's rows count as hot, since it has only 512 examples. A host's hin
 | Links ten times as quick | 57, 65, 62 | 140 to 160 |
 | 4,800 examples a step, so fewer hot rows | 44, 42, 52 | 220 to 240 |
 | Never fetching again the rows that a worker's own commit has changed, which is unsound | 38, 38, 38 | 480 to 520 |
+
+The full size missed its goal too, with 670 steps a second in one short run with faults. Its step has `miniature`'s shape, so a host's hint should hold some 300,000 rows, or 23 MB in 8 bits, where the plan had 6.5. That is derived, not measured.
+A sharper test of which rows are hot is the next thing to try: two pushes in 25 steps take a row that is four times too cold for hot one time in four.
 
 ## Checking it
 
