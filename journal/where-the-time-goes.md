@@ -87,3 +87,8 @@ Our first guess was late shards, since only 60% of the examples were computed on
 | Previews, rounding and a clip | 53 | 405 | 0.577 | 0.546 |
 
 Rounding follows the exact loss clock by clock, and every run with previews lags. The imitation then found the cause: a step's rows counted as old as its coldest one, so the damping of young rows cut the rate of all.
+
+## The third question
+
+Previews, early rows, rounding and a clip are now the defaults. **Do they pass the gate of loss? How soon do they reach the target with 400 workers, against the rival, on new seeds? Where does the time go now with 800, and does
+a pass survive changes of mode and lost machines there? How many 40 MB steps a second do they save?** The gate needs 50 races of 36 cores, and the rest needs the full size, so one cluster runs them in turn.
