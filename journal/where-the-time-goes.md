@@ -92,3 +92,61 @@ Rounding follows the exact loss clock by clock, and every run with previews lags
 
 Previews, early rows, rounding and a clip are now the defaults. **Do they pass the gate of loss? How soon do they reach the target with 400 workers, against the rival, on new seeds? Where does the time go now with 800, and does
 a pass survive changes of mode and lost machines there? How many 40 MB steps a second do they save?** The gate needs 50 races of 36 cores, and the rest needs the full size, so one cluster runs them in turn.
+
+We had 110 trainers and 73 servers, and after the gate chose those that had lost least of their cores in it. The gate ran at 02dd7d1e. All else ran at c5e386f9 without 0aef014b, as did four of the exact runs at width 64.
+[Performance](../docs/performance.md) has the gate and the races with 400 workers.
+
+## The second table
+
+DCN, with the defaults, one run each. The two columns are different machines of one kind, and different seeds.
+
+| 800 workers, 64 x 3 replicas | before, seed 13 | now, seed 31 |
+|---|---|---|
+| **The pass; the target reached, s** | 67.2; 40.3 | **39.8; 23.3** |
+| Final loss; clocks with a burst; examples on a fresh tower | 0.4775; 2; 73% | 0.4766; 0; 82% |
+| **The cores' limit, s,** counted as above | 4.7 | **4.8** |
+| The links' limit, s, at the 200 MB/s of the first machines | 6.9 | 2.9 |
+| The pass over the larger limit | 9.8 | **8.3** |
+| From the launch until every worker is ready, s, which is not timed | 84 | 32 |
+| *When half of the workers, 90% and the last had...* | | |
+| pushed their first step, s | 13.3, 13.5, 13.8 | 2.6, 2.8, 3.8 |
+| in a typical clock, a batch, ms | 1, 47, 250 | 4, 49, 226 |
+| read the rows and the tower | 283, 316, 597 | 148, 174, 401 |
+| computed | 318, 369, 687 | 183, 229, 498 |
+| handed the step over | 324, 375, 692 | 188, 236, 554 |
+| learnt that it was saved | 547, 831, 1,047 | 597, 645, 907 |
+| pushed their last step, s | 64.5, 64.9, 65.2 | 37.5, 37.7, 38.3 |
+| left the loop, s | 67.5, 67.5, 67.6 | 39.8, 39.8, 40.1 |
+| *A request, typical and slowest 1%, ms:* a read | 277, 602 | 134, 579 |
+| From a push until it is saved | 229, 753 | 386, 1,115 |
+| *A worker's time, %:* computing; other work of its thread | 7; 2 | 13; 7 |
+| Waiting to read; before a batch; in `step()` | 65; 16; 6 | 62; 14; 1 |
+| Of a read's wait, ms: the quorum; the transfer | 195; 82 | 59; 88 |
+| *A trainer's cores, %:* programs, kernel, stolen, idle | 11, 4, 4, 80 | 20, 6, 5, 69 |
+| A server's | 4, 9, 6, 81 | 8, 13, 6, 74 |
+| Sending, % of 200 MB/s: a trainer; a server | 5; 10 | 4; 7 |
+| A server's disk is busy, % | 4 | 3 |
+| *The last tenth of a clock's steps, %:* a laggard's; waited to read or at the gate; began late; slow or lost core | 31; 34; 27; 9 | 31; 29; 27; 13 |
+| Of them, on trainers that are 15% slower than the median (11 and 14 of 100) | 24 | 29 |
+
+## What stands in the way
+
+- **The exchange is still on the path.** A read waits 134 ms of a clock's 189, while cores are 70% idle and links over 90%. With 400 workers a clock takes 109 to 143 ms, and a pass 3.8 to 4.9 times its limit.
+  There the servers' links (10.5 s) are as near as the cores (9.3 to 10.6 s). Five times the rival on DCN means 10 s to the target, or a clock of about 65 ms. With 50 ms in the worker itself, only a compute that overlaps the exchange can give that.
+- **Twice the workers buy nothing.** A clock of 800 is half as long again, and each server holds twice as many conversations.
+- **The design load got slower than it once was.** It saved 670 steps a second, and 810 while calm, where 67469cb1 saved 1,126 on other machines over five minutes. Its first 20 s were all but idle, a read took 620 ms, and `status` blamed the links,
+  although fewer bytes cross them. We did not record the hosts' loads in this run, and had no machine time left to repeat it, so the cause is open. The first suspect is the next point.
+  Around the power cut two gaps took 2.3 and 3.8 s, against a calm 1.5. A trainer used 5.3 to 5.9 GB, its system included. The run was too short for a snapshot, and its parts were not checked together.
+- **Primaries never settle.** The new rule for servers that are woken late moved one 24 times in that job's 105 s, 6 times before the load began and 7 after it had ended. It moved 9 in the pass with 800 workers, and 0 to 23 in those with 400.
+  Their clocks took 118, 109, 131, 132, 138 and 143 ms with 0, 4, 6, 6, 12 and 23 moves. Noisy machines would cause both, and we have no run without the rule.
+- **Workers are given up after 0.7 to 0.9 s,** with no fault of ours: four in two of those six passes, and two in the tour of the modes. That cost a few steps each time, and no example.
+
+## What we got wrong
+
+- The gate's limit of 190 s cut off four of the five exact runs at width 64, which we ran again. So that row's pace compares different machines.
+- With plain Adagrad, whose default pushes cold rows in 4 bits, the tables at width 64 outgrew the servers' small disks near the end of the pass. No exact run finished, so **that gate has no verdict**.
+  The whole runs ended at 0.4889, 0.4883, 0.4850 and 0.4846, and with `bits=2` at 0.4852, 0.4884 and 0.4848. The exact ones stood at 0.4864 to 0.4895 when they stopped.
+- No exact run had 400 workers and the clip, so the one burst in the defaults' 1,395 clocks can only be set against the 8 in 433 of the first, unclipped runs. Nor did we run lockstep.
+- We stopped the rival on the DLRM at 80 s, too early to show a speed-up of 5.
+- A race that was cut off took its last probe seconds late, and dated it back. That is mended. In the first runs it flattered only the last losses of those that were stopped.
+- A burn of 3 s does not find bad machines: one that lost 0.1% of its cores in it lost 65% in the race.
