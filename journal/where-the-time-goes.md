@@ -134,10 +134,11 @@ DCN, with the defaults, one run each. The two columns are different machines of 
 - **The exchange is still on the path.** A read waits 134 ms of a clock's 189, while cores are 70% idle and links over 90%. With 400 workers a clock takes 109 to 143 ms, and a pass 3.8 to 4.9 times its limit.
   There the servers' links (10.5 s) are as near as the cores (9.3 to 10.6 s). Five times the rival on DCN means 10 s to the target, or a clock of about 65 ms. With 50 ms in the worker itself, only a compute that overlaps the exchange can give that.
 - **Twice the workers buy nothing.** A clock of 800 is half as long again, and each server holds twice as many conversations.
-- **The design load got slower than it once was.** It saved 670 steps a second, and 810 while calm, where 67469cb1 saved 1,126 on other machines over five minutes. Its first 20 s were all but idle, a read took 620 ms, and `status` blamed the links,
-  although fewer bytes cross them. We did not record the hosts' loads in this run, and had no machine time left to repeat it, so the cause is open. The first suspect is the next point.
+- **The design load got slower than it once was.** It saved 670 steps a second, and 810 while calm, where 67469cb1 saved 1,126 on other machines over five minutes. Its warm-up saved 275 a second, a read took 620 ms, and `status` blamed the links,
+  although fewer bytes cross them. We did not record the hosts' loads in this run, and had no machine time left to repeat it, so the cause is open. One suspect is the next point. Another is derived: half of a step's rows count as hot,
+  so a host's hint is about 23 MB, all on the critical path, where 67469cb1 held it to a quarter of the bytes.
   Around the power cut two gaps took 2.3 and 3.8 s, against a calm 1.5. A trainer used 5.3 to 5.9 GB, its system included. The run was too short for a snapshot, and its parts were not checked together.
-- **Primaries never settle.** The new rule for servers that are woken late moved one 24 times in that job's 105 s, 6 times before the load began and 7 after it had ended. It moved 9 in the pass with 800 workers, and 0 to 23 in those with 400.
+- **Primaries never settle.** The new rule for servers that are woken late moved one 24 times in that job's 105 s, 7 times before the load began and 7 during the audit. It moved 9 in the pass with 800 workers, and 0 to 23 in those with 400.
   Their clocks took 118, 109, 131, 132, 138 and 143 ms with 0, 4, 6, 6, 12 and 23 moves. Noisy machines would cause both, and we have no run without the rule.
 - **Workers are given up after 0.7 to 0.9 s,** with no fault of ours: four in two of those six passes, and two in the tour of the modes. That cost a few steps each time, and no example.
 
