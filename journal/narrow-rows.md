@@ -42,6 +42,7 @@ So **2 bits are not a default.** `bits=2` is there for a job whose links are sti
 
 A real fleet of 24 workers then ran all the defaults together against `exact=True`, on five seeds: DCN +0.04 ± 0.15, MaskNet -0.12 ± 0.14, DIN -1.0 ± 2.4 and the DLRM +0.09 ± 0.98. At width 64 it was -0.23 ± 0.31.
 All those tables are whitened. **Pushes in 4 bits under plain Adagrad have no verdict from a fleet,** since its exact runs filled their disks. That default rests on the imitation and on MovieLens.
+No other optimizer was measured in 4 bits, so `auto` pushes their rows in 8.
 
 ## The rows' encoding
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "core/model/optimizer.h"
-#include "core/model/whitener.h"
 
 namespace paceline {
 namespace {
@@ -40,9 +39,10 @@ Encoding ForTower(const pb::TableSpec& spec, Bits bits, Way way) {
 Bits Automatic(const pb::TableSpec& spec, Way way, bool has_previews) {
   if (!Learns(spec.optimizer())) return Bits::k32;
   if (spec.dim() == 0) return spec.size() >= kFewestFloatsWorthRounding ? Bits::k4 : Bits::k32;
-  // Only previews carry the hot rows apart, in 8 bits. Whitening enlarges a row's weak directions,
-  // and with them the error that a rotation has spread there.
-  return has_previews && !(way == Way::kPush && Whitens(spec)) ? Bits::k4 : Bits::k8;
+  // Only previews carry the hot rows apart, in 8 bits. An optimizer may enlarge the error of a
+  // push, as whitening does, and only Adagrad is known not to. See journal/narrow-rows.md.
+  const bool is_harmless = way == Way::kRead || spec.optimizer().kind() == pb::Optimizer::ADAGRAD;
+  return has_previews && is_harmless ? Bits::k4 : Bits::k8;
 }
 
 Encoding Coarsest(const pb::TableSpec& spec, Bits bits, Way way) {
