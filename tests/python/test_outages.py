@@ -149,6 +149,7 @@ plain("paceline.Worker.assign", paceline.connect, ROWS)
 plain("paceline.Worker.barrier", paceline.connect, "meeting", 1)
 plain("paceline.Worker.close", paceline.connect)
 plain("paceline.Worker.dense", paceline.connect, "new dense", 1)
+plain("paceline.Worker.erase", paceline.connect, "t", KEYS)
 plain("paceline.Worker.sparse", paceline.connect, "new sparse", 1)
 plain("paceline.Worker.stop_job", paceline.connect)
 plain("paceline.Worker.table", paceline.connect, "t")
@@ -168,6 +169,13 @@ def _(job):
     yield
     while True:
         worker.begin(TIMEOUT).push(ROWS)
+
+
+@case("paceline.promote")
+def _(job):
+    paceline.export("good.safetensors", job)
+    yield
+    paceline.promote("good.safetensors", job, timeout=TIMEOUT)
 
 
 @case("paceline.torch.follow")
