@@ -60,6 +60,9 @@ class Socket {
   uint64_t bytes_per_second() const;
   // Writes block while the kernel holds this much that it has not begun to send.
   void LimitUnsent(size_t bytes) const;
+  size_t unsent_bytes() const;
+  // Has the kernel try at once to send those. Its window and its pacing still hold.
+  void Nudge() const;
   void DiscardUnsentOnClose() const;
 
   Endpoint local_endpoint() const;
