@@ -38,13 +38,16 @@ class HintSums {
   void Follow(std::span<const HintedWave> waves, const std::set<TableId>& counted);
 
   std::vector<Payload> Totals();
-  std::map<TableId, NamedTable> Named() const;
+  // It lasts until the next Follow.
+  const std::map<TableId, NamedTable>& Named();
+  const Parallel& parallel() const { return parallel_; }
   ShardIndex shard() const { return shard_; }
 
  private:
   struct Sum {
     bool Begins(const HintedWave& wave) const;
-    void Add(std::span<const Payload> more, const std::set<TableId>& counted);
+    void Add(std::span<const Payload> more, const std::set<TableId>& counted,
+             const Parallel& parallel);
 
     Summer summer;
     std::optional<Payload> total = {};  // If set, the summer is empty.
@@ -55,6 +58,7 @@ class HintSums {
   ShardIndex shard_;
   Parallel parallel_;
   std::vector<Sum> sums_;
+  std::map<TableId, NamedTable> named_;  // By several waves.
 };
 
 }  // namespace paceline
