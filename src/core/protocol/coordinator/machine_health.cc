@@ -41,7 +41,6 @@ constexpr std::array<AilmentTraits, kAilmentCount> kAilments = {{
     {kAllDuties, "its link or cores are slow to move data"},
     {kServeReads, "its link or cores do not keep up with the rounds"},
     {kLeadEtcd, "its member of etcd is slow to answer"},
-    {kServeReads | kBePrimary, "its processes are often woken late"},
 }};
 
 struct TaskTraits {
@@ -136,7 +135,6 @@ void MachineHealth::Tick() {
   if (host_.Now() - span_began_ < timing::kHealthSpan) return;
   ReadRoster();
   EndSpan(host_.Now() - span_began_);
-  if (!on_one_host_) WatchForStutter(host_.Now() - span_began_);
   span_began_ = host_.Now();
   for (auto& [name, machine] : machines_) Judge(name, machine);
 }
@@ -170,21 +168,6 @@ void MachineHealth::EndSpan(Duration span) {
       record.recent_bytes += static_cast<double>(effort->bytes);
     }
   }
-}
-
-void MachineHealth::WatchForStutter(Duration span) {
-  for (const auto& [name, machine] : machines_)
-    stutter_.OnMachine(name, machine.tasks[pb::Meter::WAKE].share);
-  double waited = 0;
-  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
-    for (const ReplicaRoster::Slot& slot : roster_.slots(shard)) {
-      const double total = slot.beat.totals().link_seconds();
-      const double before = std::exchange(Meet(slot.node).link_seconds, total).value_or(total);
-      waited += std::max(total - before, 0.0);
-    }
-  }
-  stutter_.EndSpan(waited / ToSeconds(span) /
-                   static_cast<double>(roster_.shards() * roster_.voters()));
 }
 
 double MachineHealth::Machine::LinkBytes() const {
@@ -252,7 +235,6 @@ void MachineHealth::Judge(const std::string& name, Machine& machine) {
     Evidence& weightiest = evidence[kTasks[task].shows];
     weightiest = std::max(weightiest, Compare(machine, static_cast<Task>(task)));
   }
-  evidence[kStutter] = stutter_.Stutters(name) ? Evidence::kSlow : Evidence::kWell;
   machine.lost_duties = 0;
   for (size_t ailment = 0; ailment < kAilments.size(); ++ailment) {
     SlowVerdict& verdict = machine.verdicts[ailment];

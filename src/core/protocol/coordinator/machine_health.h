@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "core/protocol/coordinator/replica_roster.h"
-#include "core/protocol/coordinator/stutter_watch.h"
 #include "core/protocol/meter.h"
 
 namespace paceline {
@@ -17,6 +16,7 @@ namespace paceline {
 // What a slow machine can be relieved of.
 enum Duty : uint8_t { kServeReads = 1, kBePrimary = 2, kCoordinate = 4, kLeadEtcd = 8 };
 
+<<<<<<< HEAD
 enum Ailment : uint8_t {
   kSlowCores,
   kSlowEtcdDisk,
@@ -26,6 +26,9 @@ enum Ailment : uint8_t {
   kStutter,
   kAilmentCount
 };
+=======
+enum Ailment : uint8_t { kSlowCores, kSlowEtcdDisk, kSlowLink, kLag, kSlowEtcd, kAilmentCount };
+>>>>>>> parent of a245e8b1 (Move primaries off machines that stutter)
 
 // Turns a finding for each span into one that changes seldom.
 class SlowVerdict {
@@ -85,13 +88,11 @@ class MachineHealth {
     Machine* machine = nullptr;
     ByTask<std::optional<Effort>> totals;
     ByTask<std::optional<Effort>> in_span;
-    std::optional<double> link_seconds;  // Its total.
   };
 
   Node& Meet(const pb::Node& node);
   void ReadRoster();
   void EndSpan(Duration span);
-  void WatchForStutter(Duration span);
   // How many times as long a task may take on the one as on the other. None if there is no telling.
   static std::optional<double> Allowance(const Machine& one, const Machine& other, Task task);
   // The share of the last span that others would have taken in its place.
@@ -104,7 +105,6 @@ class MachineHealth {
   const bool on_one_host_;  // Each node then counts as a machine.
   std::map<std::string, Machine> machines_;
   absl::flat_hash_map<Peer, Node> nodes_;
-  StutterWatch stutter_;
   Time span_began_;
 };
 
