@@ -17,6 +17,10 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A step in two parts, each sent once](steps-in-two-parts.md)
 - [One sum from a host in each wave](one-sum-a-wave.md)
 - [A short exchange](short-exchange.md)
+- [A shorter clock on the scale models](shorter-clock.md)
+- [A burst that overflows its own machine's queue](own-queue.md)
+- [Servers that stutter](stuttering-servers.md)
+- [The coordinator's load with 800 workers](one-release-a-host.md)
 - [A bound that the coordinator chooses](auto-mode.md)
 - [Where the durable lane's links idle](durable-lane.md)
 - [The scale models, before and after](scale-models.md)

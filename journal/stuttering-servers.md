@@ -32,14 +32,16 @@ They were late at every hop: to hear of the wave, to take in the hints, and to m
 | Send the hints to a backup too | Not built. It doubles the upload that every wave waits for |
 | Time each primary's previews | Not built. A shard with more of the tower is late on any machine, and a machine with no primary could never show that it is well |
 | Read the kernel's count of stolen time | Not built. It misses a neighbour on the same kernel |
-| **Compare how late each machine's sleeper wakes** | Built. Replicas report that already |
+| **Compare how late each machine's sleeper wakes** | Built (a245e8b1), and removed. Replicas report that already |
 
-A machine stutters if its sleeper, over the last few seconds, is twice as late as the median machine's and 0.8 ms more. After three seconds of that it loses its primaries and its reads.
+Under that rule a machine stutters if its sleeper, over the last few seconds, is twice as late as the median machine's and 0.8 ms more. After three seconds of that it loses its primaries and its reads.
 
 The backup that takes over then has two primaries. Where links bind, that could cost more than the stutter, so the rule holds only while replicas wait for their links under a tenth of the time. In the race they waited 1 to 2%.
 It also needs eight machines. The coordinator stays where it is, since a takeover pauses the job.
 
-## What is not known
+## Why it was removed
 
-The thresholds come from the wakes of other threads than the sleeper, in two runs. The table's gain of 27 to 53 ms is arithmetic, and leaves out the added load on the backups' machines.
-The simulator shows only that the primary moves, and comes back.
+On 64 servers it never settled. It moved a primary 24 times in one job of 105 s, 13 of them with no load, and one shard's three times in 40 s. Our traces had covered 10 s, and over longer times the late machines change.
+In races of 400 workers the clock took 118, 109, 131, 138 and 143 ms with 0, 4, 6, 12 and 23 moves. Noisy machines would cause both, and we have no pair with the rule off. So nothing showed a gain, and each move abandons a round.
+
+The tail is still there. Another try should move primaries between rounds, only while waves wait for them, and bring none home in a pass. It needs paired runs on one set of machines.
