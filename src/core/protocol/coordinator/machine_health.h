@@ -16,19 +16,7 @@ namespace paceline {
 // What a slow machine can be relieved of.
 enum Duty : uint8_t { kServeReads = 1, kBePrimary = 2, kCoordinate = 4, kLeadEtcd = 8 };
 
-<<<<<<< HEAD
-enum Ailment : uint8_t {
-  kSlowCores,
-  kSlowEtcdDisk,
-  kSlowLink,
-  kLag,
-  kSlowEtcd,
-  kStutter,
-  kAilmentCount
-};
-=======
 enum Ailment : uint8_t { kSlowCores, kSlowEtcdDisk, kSlowLink, kLag, kSlowEtcd, kAilmentCount };
->>>>>>> parent of a245e8b1 (Move primaries off machines that stutter)
 
 // Turns a finding for each span into one that changes seldom.
 class SlowVerdict {
