@@ -182,7 +182,7 @@ The first three tell of the adapter up to 0.7.0, which guessed.
 - [The simulator, and what it found](simulator.md)
 - [Stories that need no lucky seed](stories-without-luck.md)
 - [Checking the promises from outside](checker.md)
-- [An independent check](independent-check.md)
+- [An independent check](independent-check.md), and [that of 0.10.0](outside-check-0.10.0.md)
 - [Running the whole suite](test-suite.md)
 - [What we assume of other software](outside-assumptions.md)
 - [Prior work: what we take and what we leave](prior-work.md)
