@@ -36,9 +36,10 @@ Eight workers on three machines, on a host whose load was 40 to 300 on 32 cores.
 | 10 | 52864975 | Many barriers, and faults of coordinators and links | 4,124 | 77 | 5 | 0 |
 | 11 | 999f12f1 | A clip, faults in recovery | 5,368 | 55 | 5 | 0 |
 | 12 | e7111076 | Large towers, unsynced writes are lost | 4,138 | 46 | 5 | 0 |
-| All | | | 50,545 | 628 | 40 | 0 |
+| 13 | 4b1d0129 | A clip | 4,849 | 55 | 3 | 0 |
+| All | | | 55,394 | 683 | 43 | 0 |
 
-They hold 58,135 reads in steps, of which 7,527 were previews and 31,958 rounded, and 10,756 outside. 1,351 versions were compared with another copy, bit for bit.
+The first twelve hold 58,135 reads in steps, of which 7,527 were previews and 31,958 rounded, and 10,756 outside. 1,351 versions were compared with another copy, bit for bit.
 There were 105 new optimizers, 129 erasures, 194 large rounds and 561 passes of a barrier. The judge finds all 38 forged errors in the record of seed 8.
 
 We made two mistakes.
