@@ -29,6 +29,7 @@ from torch import nn
 import paceline
 import paceline.torch as pt
 from paceline._kept import Kept
+from paceline._records import Claim
 from paceline.torch.loop.schedule import Schedule
 from paceline.torch.model.declare import Declarer
 from paceline.torch.model.inventory import Converted
@@ -153,6 +154,40 @@ def roll_back_before(patch, owner, method, checkpoint, job):
 
     original = getattr(owner, method)
     patch.setattr(owner, method, rolling_back)
+
+
+@pytest.mark.parametrize("grows", [False, True])
+@pytest.mark.parametrize("its_rate", [1.0, 0.25])
+def test_tables_that_a_dead_worker_declares_late_keep_none_of_its_values(
+    job, monkeypatch, its_rate, grows
+):
+    def made(first):
+        return nn.ModuleDict({"old": nn.Linear(1, 1), "new": Tally(first)})
+
+    if grows:
+        with launch(job, nn.ModuleDict({"old": nn.Linear(1, 1)})):
+            pass
+    declare, late = Declarer._declare, []
+
+    def get_stuck(self, worker, *rest):
+        late.append(lambda: declare(self, courier, *rest))
+        raise Crash
+
+    def be_overtaken(*arguments):
+        while late:
+            late.pop()()
+        declare(*arguments)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Declarer, "_declare", get_stuck)
+        patch.setattr(Claim, "release", lambda _: None)
+        with pytest.raises(Crash), paceline.connect(job) as worker:
+            wrap(worker, made(7), its_rate, strict=False)
+    monkeypatch.setattr(Declarer, "_declare", be_overtaken)
+    with paceline.connect(job) as courier, launch(job, made(1), strict=False) as (model, _):
+        assert not late
+        assert model["new"].mark.tolist() == [1] * 4
+        assert model["new"].rows(torch.arange(ROWS)).ravel().tolist() == [1] * ROWS
 
 
 def test_a_rollback_within_the_start_is_named(worker, tmp_path, monkeypatch):

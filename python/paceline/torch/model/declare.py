@@ -42,18 +42,17 @@ class Declarer:
         rules = self._rules(stored, rule_of, by_table)
         declare = partial(self._declare, worker, stored, by_table)
         old = {name: stored[name].optimizer for name in rules if name in stored}
-        if not replaces or old.items() <= rules.items():
-            return declare(rules, options)
-        for name in old:
-            check_replacement(stored[name], rules[name], replaces)
+        new = {it: rules[it] for it in old if replaces and rules[it] != old[it]}
+        for name, rule in new.items():
+            check_replacement(stored[name], rule, replaces)
         try:
-            declare(rules | old, options)
-        except InvalidArgument:
-            if worker.tables() == stored:
+            declare(rules | {it: old[it] for it in new}, options)
+        except InvalidArgument as error:
+            if "cannot be declared as" not in str(error) or worker.tables() == stored:
                 raise
-            # Another worker has begun to replace them.
+            # Another worker has made a table at its own rate, or begun to replace the optimizers.
             return self.declare(worker, rule_of, options, by_table, replaces)
-        return declare({it: rules[it] for it in old}, {**options, "replace_optimizer": replaces})
+        return declare(new, {**options, "replace_optimizer": replaces}) if new else None
 
     def _rules(
         self, stored: Mapping[str, paceline.TableInfo], rule_of: RuleOf, by_table: Container[str]
