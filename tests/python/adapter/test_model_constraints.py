@@ -50,6 +50,34 @@ def test_a_fresh_embedding_with_a_max_norm_is_served(worker, tmp_path, way):
         assert_close(served(ids), trained(ids))
 
 
+@pytest.mark.parametrize("device", ["cpu", "meta"])
+@pytest.mark.parametrize("norm", [None, 9])
+@pytest.mark.parametrize("way", ["attach", "follow", "load"])
+def test_a_max_norm_that_the_job_lacks_is_applied_or_refused(worker, tmp_path, way, norm, device):
+    trained = pt.convert(nn.Sequential(nn.Embedding(4, 3, max_norm=norm), nn.Linear(3, 2)))
+    nn.init.constant_(trained[0].weight, 2)
+    pt.Optimizer(sgd(trained), trained, worker, start="twos", **EDITS)
+    served = nn.Sequential(nn.Embedding(4, 3, max_norm=0.5, device=device), nn.Linear(3, 2))
+    pt.convert(served)
+    if way == "load":
+        paceline.export(tmp_path / "model", worker.job)
+        pt.load(served, tmp_path / "model")
+    else:
+        getattr(pt, way)(served, worker.job)
+    with torch.no_grad():
+        if way == "load":
+            assert_close(served[0](IDS).norm(dim=-1), torch.full(IDS.shape, 0.5))
+        else:
+            with pytest.raises(ValueError, match="paceline table set"):
+                served[0](IDS)
+
+
+def test_a_converted_embedding_keeps_its_max_norm_until_it_has_a_job():
+    model = pt.convert(nn.Sequential(nn.Embedding(4, 3, max_norm=0.5)))
+    model.load_state_dict({"0.weight": torch.ones(4, 3)})
+    assert_close(model(IDS).norm(dim=-1), torch.full(IDS.shape, 0.5))
+
+
 def test_a_frozen_parameter_is_what_the_job_has_made_of_it(worker):
     model = tower()
     model[1].bias.requires_grad_(False).fill_(5)
