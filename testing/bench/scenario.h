@@ -54,6 +54,7 @@ struct Scenario {
   uint64_t seed = 1;
 
   double step_seconds = 0;  // 0 is flat out.
+  double step_spread = 0;   // The standard deviation of a step's time, over its mean.
   uint64_t examples = 512;
   uint32_t micro_batches = 16;
   uint32_t key_sets = 4;  // 0 for new keys at every step.

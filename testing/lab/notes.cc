@@ -15,8 +15,8 @@ A scenario's fields, with their defaults:
       As for a job. The first three are ignored with --job
   warmup = 3, seconds = 10, patience = 120, seed = 1
       Only `seconds` are measured, but all is checked. `patience` is for the end and the audit
-  step_seconds = 0, examples = 512
-      A whole batch's compute, which is slept out, and its size. 0 is flat out
+  step_seconds = 0, step_spread = 0, examples = 512
+      A whole batch's compute, which is slept out, its relative deviation, and its size. 0 is flat out
   catch_up = true, trim = false, micro_batches = 16
       How laggards keep up. A tenth of a batch's compute is a fixed cost
   closed_loop = false, stagger = false
@@ -38,7 +38,7 @@ A scenario's fields, with their defaults:
       `rack` workers slow down together, and `heavy_tailed` varies the factor
   [hosts] servers = 6, workers = 8, control = 1, mbit = 1000, queue_ms = 20, congestion = "cubic"
       Network namespaces with capped links. With control = 0, the coordinators and etcd share the
-      servers' hosts
+      servers' hosts. With packet_us, each packet holds a link so much longer, as a tunnel does
   [[table]] name, optimizer, and either size, or dim, rows, keys and skew
       The optimizer is add, sgd, adagrad, row-wise-adagrad, adam or ftrl. Keys are 64-bit hashes
       unless hashed_keys = false, and gradients are +1 and -1 unless real_gradients = true
