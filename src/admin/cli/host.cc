@@ -4,6 +4,7 @@
 #include "admin/cli/command.h"
 #include "admin/host/supervisor.h"
 #include "admin/status/report.h"
+#include "admin/status/status_screen.h"
 #include "runtime/net/address.h"
 #include "runtime/net/process.h"
 
@@ -37,6 +38,8 @@ int Check(const Options& options) {
     fmt::print("{}: {}\n", node.name, NameOf(node.state));
     ready = ready && node.state == NodeState::kOk;
   }
+  for (const std::string& warning : report.OtherWarnings())
+    fmt::print("Warning: {}\n", Printable(warning));
   return ready ? 0 : 1;
 }
 

@@ -42,23 +42,24 @@ NetworkOptions NetworkOptionsFor(const Job& job, const NodeSpec& node) {
           .max_backlog_bytes = kMaxBacklogBytes};
 }
 
-CoordinatorConfig ConfigFor(const Job& job, const NodeSpec& node) {
-  return {.name = node.name,
-          .boot = RandomId(),
-          .coordinators = job.CoordinatorNodes(),
-          .shards = job.ShardNodes(),
-          .spares = job.SpareNodes(),
-          .in_memory = job.durability == Durability::kMemory,
-          .initial_bound = job.initial_bound,
-          .initial_settings = job.initial_settings};
-}
-
 // Only the bundled etcd's lead is ours to move, and only another machine is worth moving it to.
 bool MovesEtcdLead(const Job& job) {
   return job.etcd.endpoints == job.EtcdMemberUrls() &&
          std::ranges::any_of(job.etcd_members, [&](const EtcdMemberSpec& member) {
            return !OnOneHost(member.address, job.etcd_members.front().address);
          });
+}
+
+CoordinatorConfig ConfigFor(const Job& job, const NodeSpec& node) {
+  return {.name = node.name,
+          .boot = RandomId(),
+          .coordinators = job.CoordinatorNodes(),
+          .etcd_members = MovesEtcdLead(job) ? job.EtcdCandidates() : std::vector<EtcdCandidate>(),
+          .shards = job.ShardNodes(),
+          .spares = job.SpareNodes(),
+          .in_memory = job.durability == Durability::kMemory,
+          .initial_bound = job.initial_bound,
+          .initial_settings = job.initial_settings};
 }
 
 class CoordinatorProcess final : public NetworkHost<CoordinatorHost> {

@@ -25,8 +25,9 @@ std::optional<EtcdMemberReport> EtcdMemberWatch::Report() {
   const std::scoped_lock lock(mutex_);
   asked_about_ = Time::clock::now();
   if (!health_.reachable) return std::nullopt;
+  const bool votes = health_.has_leader && !health_.is_learner;
   EtcdMemberReport report{
-      .node = node_, .leads = health_.is_leader, .could_lead = health_.has_leader && log_grows_};
+      .node = node_, .leads = health_.is_leader, .votes = votes, .could_lead = votes && log_grows_};
   AddMeter(pb::Meter::ETCD_ANSWER, {answering_}, report.meters);
   if (syncs_) AddMeter(pb::Meter::ETCD_SYNC, {syncs_->time}, report.meters);
   return report;

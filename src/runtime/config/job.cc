@@ -128,6 +128,14 @@ std::vector<std::string> Job::EtcdMemberUrls() const {
   return urls;
 }
 
+std::vector<EtcdCandidate> Job::EtcdCandidates() const {
+  std::vector<EtcdCandidate> candidates(etcd_members.size());
+  std::ranges::transform(etcd_members, candidates.begin(), [](const NodeSpec& member) {
+    return EtcdCandidate{member.ToProto(), member.spare};
+  });
+  return candidates;
+}
+
 bool Job::HasLinks() const {
   return std::ranges::any_of(servers, [](const ServerSpec& server) {
     return !IsLoopback(ParseAddress(server.address).host);

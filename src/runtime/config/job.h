@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "core/protocol/hosts/etcd_seats.h"
 #include "core/protocol/wire/bound_range.h"
 #include "core/protocol/wire/ledger.pb.h"
 #include "paceline/errors.h"
@@ -30,6 +31,7 @@ struct NodeSpec {
   std::string http;     // Where it serves metrics, health and the dashboard; empty for nowhere.
   std::string zone;
   std::filesystem::path data_dir;
+  bool spare = false;  // Of a coordinator or a member of etcd. A spare server has no shard.
 
   const std::string& ListenAddress() const { return listen.empty() ? address : listen; }
   pb::Node ToProto() const;
@@ -83,6 +85,7 @@ struct Job {
   // Whether `paceline up` runs it, from its folder.
   bool IsLocal() const { return !etcd_members.empty() && !etcd_on_hosts; }
   std::vector<std::string> EtcdMemberUrls() const;
+  std::vector<EtcdCandidate> EtcdCandidates() const;
   uint32_t ShardCount() const;
   bool HasLinks() const;  // Whether any server is off loopback.
   std::vector<pb::Node> CoordinatorNodes() const;

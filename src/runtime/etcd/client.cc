@@ -18,6 +18,8 @@ namespace api = etcd_api;
 using google::protobuf::MessageLite;
 
 constexpr Duration kLongestTimeout = 2s;
+// Far more than an election lets fail.
+constexpr size_t kFailuresBeforeTryingAll = 64;
 
 std::string ValueIn(const api::Got& got) {
   return got.entries().empty() ? "" : got.entries(0).value();
@@ -75,10 +77,12 @@ class EtcdClient::Connections {
     try {
       auto reply = CallMember<Reply>(current_, method, request);
       stretched_ = std::max(2 * (Time::clock::now() - start), stretched_ * 3 / 4);
+      failures_ = lap_ends_at_ = 0;
       return reply;
     } catch (const Unavailable&) {
       if (Time::clock::now() - start >= Timeout() / 2) stretched_ = Timeout() * 9 / 8;
-      current_ = (current_ + 1) % members_.size();
+      ++failures_;
+      TurnToNext();
       throw;
     }
   }
@@ -104,12 +108,22 @@ class EtcdClient::Connections {
 
   size_t current() const { return current_; }
   void set_current(size_t index) { current_ = index; }
+  void PassOver(std::vector<bool> gone) { gone_ = std::move(gone); }
 
  private:
   struct Member {
     Address address;
     std::unique_ptr<GrpcConnection> connection;
   };
+
+  void TurnToNext() {
+    const bool tries_all = failures_ % kFailuresBeforeTryingAll == 0;
+    if (tries_all) lap_ends_at_ = failures_ + members_.size();
+    for (size_t tried = 0; tried < members_.size(); ++tried) {
+      current_ = (current_ + 1) % members_.size();
+      if (failures_ < lap_ends_at_ || current_ >= gone_.size() || !gone_[current_]) return;
+    }
+  }
 
   GrpcConnection::Reply Exchange(Member& member, const auto& ask) {
     try {
@@ -146,7 +160,10 @@ class EtcdClient::Connections {
   std::optional<TlsContext> tls_;
   Resolver resolver_;
   std::vector<Member> members_;
+  std::vector<bool> gone_;
   size_t current_ = 0;
+  size_t failures_ = 0;  // In a row.
+  size_t lap_ends_at_ = 0;
   Duration stretched_{};
 };
 
@@ -205,7 +222,8 @@ std::vector<EtcdMember> EtcdClient::Members() {
   for (const auto& member : list.members()) {
     members.push_back({.id = member.id(),
                        .name = member.name(),
-                       .peer_urls = {member.peer_urls().begin(), member.peer_urls().end()}});
+                       .peer_urls = {member.peer_urls().begin(), member.peer_urls().end()},
+                       .is_learner = member.is_learner()});
   }
   return members;
 }
@@ -216,8 +234,21 @@ void EtcdClient::AddMember(const std::string& peer_url) {
   connections_->Call<api::Empty>("Cluster/MemberAdd", request);
 }
 
+void EtcdClient::AddLearner(const std::string& peer_url) {
+  api::AddMember request;
+  request.add_peer_urls(peer_url);
+  request.set_is_learner(true);
+  connections_->Call<api::Empty>("Cluster/MemberAdd", request);
+}
+
+void EtcdClient::Promote(uint64_t id) {
+  api::OneMember request;
+  request.set_id(id);
+  connections_->Call<api::Empty>("Cluster/MemberPromote", request);
+}
+
 void EtcdClient::RemoveMember(uint64_t id) {
-  api::RemoveMember request;
+  api::OneMember request;
   request.set_id(id);
   connections_->Call<api::Empty>("Cluster/MemberRemove", request);
 }
@@ -236,6 +267,7 @@ EtcdSyncs EtcdClient::Syncs() {
 
 size_t EtcdClient::current() const { return connections_->current(); }
 void EtcdClient::set_current(size_t index) { connections_->set_current(index); }
+void EtcdClient::PassOver(std::vector<bool> gone) { connections_->PassOver(std::move(gone)); }
 
 EtcdHealth EtcdClient::Health(size_t index, const std::string& own_key) {
   try {
@@ -246,7 +278,8 @@ EtcdHealth EtcdClient::Health(size_t index, const std::string& own_key) {
             .is_leader = status.leader() == status.header().member(),
             .alarmed = std::ranges::any_of(status.errors(), IsAlarm),
             .cluster = status.header().cluster(),
-            .member = status.header().member()};
+            .member = status.header().member(),
+            .is_learner = status.is_learner()};
   } catch (const Unavailable& error) {
     if (!IsRefusal(error.what())) return {};
   }

@@ -24,6 +24,7 @@ struct EtcdMember {
   uint64_t id = 0;
   std::string name;  // Empty until it has started.
   std::vector<std::string> peer_urls;
+  bool is_learner = false;
 };
 
 struct EtcdHealth {
@@ -34,6 +35,7 @@ struct EtcdHealth {
   uint64_t cluster = 0;
   bool refuses = false;  // It has users, and the certificate names none that may read the key.
   uint64_t member = 0;
+  bool is_learner = false;
 };
 
 // Of a member's log, since it started.
@@ -64,6 +66,10 @@ class EtcdClient {
 
   std::vector<EtcdMember> Members();
   void AddMember(const std::string& peer_url);
+  // It gets the log, and has no vote until it is promoted.
+  void AddLearner(const std::string& peer_url);
+  // Throws Unavailable while it is behind, too.
+  void Promote(uint64_t id);
   void RemoveMember(uint64_t id);
   // The member that is asked must be the leader.
   void MoveLeader(uint64_t to);
@@ -72,6 +78,8 @@ class EtcdClient {
   // The endpoint to which the next call goes.
   size_t current() const;
   void set_current(size_t index);
+  // By endpoint. These are tried only once all the others have failed again and again.
+  void PassOver(std::vector<bool> gone);
 
   // What the member at endpoints[index] says of itself. Never throws. Some releases tell that only
   // to their root user, and are then asked to read `own_key`, which shows no leader and no alarm.

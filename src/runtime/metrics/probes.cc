@@ -158,6 +158,8 @@ Health CoordinatorProbe::operator()(const pb::Status& status, bool etcd_answers,
   if (!etcd_answers) return {false, "etcd does not answer"};
   if (!status.active()) return {true, "standing by"};
   if (!status.can_commit()) return {false, "active, but cannot commit: see `paceline status`"};
+  if (status.exposed())
+    return {true, "active, but one more loss would stop the job: see `paceline status`"};
   return {true, "active"};
 }
 

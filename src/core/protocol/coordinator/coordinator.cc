@@ -134,6 +134,7 @@ void Coordinator::OnNodeMessage(Peer from, Message& message) {
     case pb::Envelope::kFarewell:
       return keeper_.OnFarewell(envelope.farewell());
     case pb::Envelope::kStandbyBeat:
+      if (sequencer_) sequencer_->OnStandbyBeat(from);
       return leaders_.OnStandbyBeat(from, envelope.standby_beat());
     case pb::Envelope::kSpareOffer:
       return roster_.OnOffer(from, envelope.spare_offer());

@@ -123,6 +123,7 @@ void RecordKeeper::OnRead(Time asked, RecordAnswer answer) {
   claim.set_holder(config_.name);
   claim.set_holder_boot(config_.boot);
   slot_map_ = claim.slot_map();
+  successions_ = claim.successions();
   Write(std::move(claim));
 }
 
@@ -267,6 +268,7 @@ void RecordKeeper::WriteIfDue() {
   if (!to_commit_ && writes_wanted_ <= writes_begun_ && host_.Now() - asked_at_ < interval) return;
   pb::CommitRecord desired = record_;
   *desired.mutable_slot_map() = slot_map_;
+  *desired.mutable_successions() = successions_;
   if (auto commit = std::exchange(to_commit_, std::nullopt)) {
     desired.set_version(commit->version);
     desired.set_round(commit->round);

@@ -18,8 +18,9 @@ using Releases = google::protobuf::RepeatedPtrField<pb::Release>;
 // commits rounds by swapping it.
 class RecordKeeper {
  public:
-  // In format 1, etcd held the slot map inside the record. Before 3 a record had no provenance.
-  static constexpr uint32_t kFormat = 3;
+  // In format 1, etcd held the slot map inside the record. Before 3 a record had no provenance,
+  // and before 4 no successions.
+  static constexpr uint32_t kFormat = 4;
 
   // `changed` is called after each answer from etcd.
   RecordKeeper(const CoordinatorConfig& config, CoordinatorHost& host,
@@ -65,6 +66,8 @@ class RecordKeeper {
   void Assign(Assignments assignments);
   const Releases& releases() const { return slot_map_.releases(); }
   void Release(Releases releases);
+  const Successions& successions() const { return successions_; }
+  void Add(pb::Succession succession) { *successions_.Add() = std::move(succession); }
   // Puts back the commit and the slot map that `record` has, and etcd has forgotten.
   void Reinstate(const pb::CommitRecord& record);
   bool Reinstating() const { return !Confirmed(reinstatement_); }
@@ -131,6 +134,7 @@ class RecordKeeper {
 
   std::optional<Commitment> to_commit_;
   pb::SlotMap slot_map_;
+  Successions successions_;
   uint64_t writes_begun_ = 0;
   uint64_t writes_done_ = 0;
   uint64_t writes_wanted_ = 0;

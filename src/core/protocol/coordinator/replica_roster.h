@@ -79,6 +79,7 @@ class ReplicaRoster {
   // Silence before now counts against nobody, since this process was not listening.
   void ExcuseSilence() { excused_until_ = host_.Now(); }
 
+  const CoordinatorConfig& config() const { return config_; }
   uint32_t shards() const { return slots_.size(); }
   uint32_t voters() const { return config_.shards[0].size(); }
   // The voters, and during a move the newcomer after them.

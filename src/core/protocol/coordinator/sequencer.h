@@ -6,6 +6,7 @@
 #include "core/protocol/coordinator/announcer.h"
 #include "core/protocol/coordinator/bound_tuner.h"
 #include "core/protocol/coordinator/client_roster.h"
+#include "core/protocol/coordinator/exposure.h"
 #include "core/protocol/coordinator/freshness_gauge.h"
 #include "core/protocol/coordinator/inquirer.h"
 #include "core/protocol/coordinator/manifest_trial.h"
@@ -32,6 +33,7 @@ class Sequencer {
   void OnClientBeat(Sender from, pb::Envelope envelope, Peer via = 0);
   void OnReplicaBeat(ReplicaRoster::Position at);
   void OnSeenSending(Peer peer) { clients_.OnSeenSending(peer); }
+  void OnStandbyBeat(Peer from) { exposure_.OnStandbyBeat(from); }
   void OnRecordChanged();
   void OnSlotsChanged() { director_.OnSlotsChanged(); }
   std::string OnMove(const pb::MoveRequest& request);
@@ -88,6 +90,7 @@ class Sequencer {
   RoundSavings savings_;
   SlotPlanner planner_;
   ReleaseWatch releases_;
+  Exposure exposure_{config_, host_, roster_, keeper_};
   Outsiders outsiders_{host_, roster_, keeper_, director_, event_log_};
   ClientRoster clients_;
   WorkerWatch watch_;

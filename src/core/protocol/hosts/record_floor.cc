@@ -8,18 +8,18 @@
 namespace paceline {
 namespace {
 
-pb::CommitRecord RecordOf(const RecordFloor& floor) {
-  pb::CommitRecord record;
-  if (!record.ParseFromString(floor.record)) record.Clear();
-  return record;
-}
-
 // A record that a recovery has lowered stands for the one that it gave up.
 RoundId HeightOf(const pb::CommitRecord& record) {
   return std::max(record.round(), record.provenance().replaced_round());
 }
 
 }  // namespace
+
+pb::CommitRecord RecordOf(const RecordFloor& floor) {
+  pb::CommitRecord record;
+  if (!record.ParseFromString(floor.record)) record.Clear();
+  return record;
+}
 
 bool IsAhead(const RecordFloor& floor, const RecordFloor& other) {
   const pb::CommitRecord a = RecordOf(floor);
@@ -58,6 +58,8 @@ std::optional<RecordFloor> RaiseTo(const RecordFloor& floor, const RecordFloor& 
   raised.set_generation(std::max(raised.generation(), present.generation()));
   raised.clear_holder_boot();  // So that it matches no swap of a coordinator that held it before.
   if (raised.has_provenance()) raised.mutable_provenance()->clear_life();
+  // They name the members of the cluster that runs.
+  if (!held.record.empty()) *raised.mutable_successions() = present.successions();
   if (floor.slot_map.empty()) raised.clear_slot_map_hash();  // The replicas keep a copy.
   return RecordFloor{raised.SerializeAsString(), floor.slot_map};
 }

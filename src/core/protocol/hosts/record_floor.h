@@ -6,6 +6,8 @@
 #include <span>
 #include <string>
 
+#include "core/protocol/wire/ledger.pb.h"
+
 namespace paceline {
 
 // Of two entries in the logs of one etcd's members, the later one's log holds all that the two have
@@ -28,6 +30,8 @@ struct RecordFloor {
   bool operator==(const RecordFloor&) const = default;
 };
 
+// Empty if it is damaged.
+pb::CommitRecord RecordOf(const RecordFloor& floor);
 // By their rounds, and then by when they were written.
 bool IsAhead(const RecordFloor& floor, const RecordFloor& other);
 RecordFloor HighestFloor(std::span<const RecordFloor> floors);

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "core/protocol/coordinator/record_keeper.h"
+#include "core/protocol/coordinator/replica_roster.h"
+
+namespace paceline {
+
+// Knows for how long each coordinator, member of etcd and shard has been amiss, as far as the
+// active coordinator has seen. It says when one more loss would stop a job on several hosts.
+class Exposure {
+ public:
+  Exposure(const CoordinatorConfig& config, CoordinatorHost& host, const ReplicaRoster& roster,
+           const RecordKeeper& keeper);
+
+  void OnStandbyBeat(Peer from) { worked_[from] = host_.Now(); }
+  void Review();
+  // A sentence for each role that has nothing to spare, and had once.
+  std::vector<std::string> Warnings() const;
+
+  // Since a coordinator was heard, or a seated member of etcd was seen to have a vote.
+  Duration Absence(const pb::Node& node) const;
+  // Whether a coordinator on its host has just been heard.
+  bool HearsHostOf(const pb::Node& node) const;
+
+ private:
+  std::string OfEtcd() const;
+  std::string OfCoordinators() const;
+  std::string OfShards() const;
+
+  const CoordinatorConfig& config_;
+  CoordinatorHost& host_;
+  const ReplicaRoster& roster_;
+  const RecordKeeper& keeper_;
+  const Time began_;
+  const bool is_on_one_host_;
+  std::map<Peer, Time> worked_;
+  std::vector<Time> had_slack_;  // By shard: when it last could have lost a replica.
+};
+
+}  // namespace paceline
