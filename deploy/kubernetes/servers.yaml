@@ -55,6 +55,7 @@ items:
                   exec: {command: [sh, -c, 'paceline host --check --name "$POD.paceline"']}
                   periodSeconds: 5
                   timeoutSeconds: 30
+                # Under cgroup v2 the whole container is killed at its limit, which counts as one machine's restart.
                 resources:
                   requests: {cpu: "8", memory: 32Gi}
                   limits: {memory: 32Gi}

@@ -7,10 +7,11 @@ spec:
   completionMode: Indexed
   completions: 8
   parallelism: 8
-  backoffLimit: 100
+  # `backoffLimit` would add up all workers' restarts, and then end them all. This needs Kubernetes 1.29.
+  backoffLimitPerIndex: 100
   template:
     spec:
-      restartPolicy: OnFailure
+      restartPolicy: Never
       automountServiceAccountToken: false
       securityContext:
         runAsNonRoot: true

@@ -54,9 +54,12 @@ require_lasting() {
   return 1
 }
 require_lasting "$folder" || refuse "FOLDER must be on a file system that all nodes share"
-on_each_node=(--overlap --nodes="$nodes" --ntasks="$nodes" --ntasks-per-node=1)
+# These variables shape COMMAND's tasks. With them, `srun` would refuse one task a node, or give the
+# servers one task's cores.
+on_each_node=(env --unset={SLURM,SRUN}_CPUS_PER_TASK --unset=SLURM_{TRES,GPUS}_PER_TASK --unset=SLURM_{NTASKS,CPUS}_PER_GPU
+  srun --overlap --nodes="$nodes" --ntasks="$nodes" --ntasks-per-node=1)
 if [[ ${PACELINE_SCRATCH_IS_LOST:-} != 1 ]]; then
-  srun "${on_each_node[@]}" bash -c "$(declare -f require_lasting); require_lasting \"\$1\"" check "$scratch" || refuse "$advice"
+  "${on_each_node[@]}" bash -c "$(declare -f require_lasting); require_lasting \"\$1\"" check "$scratch" || refuse "$advice"
 fi
 
 # Two runs would save different models into one series.
@@ -81,7 +84,7 @@ if [[ -e $given_up ]]; then
 fi
 
 # Allocations may share a node, so each takes 200 ports of which no node listens on any.
-listening=$(srun "${on_each_node[@]}" sh -c 'cat /proc/net/tcp*' | awk '$4 == "0A" { sub(/.*:/, "", $2); print $2 }')
+listening=$("${on_each_node[@]}" sh -c 'cat /proc/net/tcp*' | awk '$4 == "0A" { sub(/.*:/, "", $2); print $2 }')
 declare -A taken=()
 for port in $listening; do taken[$((16#$port / 200 * 200))]=1; done
 for ((turn = 0; turn < 100; turn++)); do
@@ -130,7 +133,7 @@ serve() {
   return "$status"
 }
 # `scancel --full` signals this script's process group, which this `srun` must stay out of.
-setsid srun "${on_each_node[@]}" --whole --no-kill --kill-on-bad-exit=0 --wait=0 \
+setsid "${on_each_node[@]}" --whole --no-kill --kill-on-bad-exit=0 --wait=0 \
   --output="${run//%/%%}/%N.log" bash -c "$(declare -f serve); serve \"\$@\"" serve "$verdict" "$data" "$durable" &
 servers=$!
 

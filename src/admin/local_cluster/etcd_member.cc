@@ -57,7 +57,7 @@ std::vector<std::string> CommandLine(const Job& job, const EtcdMemberSpec& membe
       "--heartbeat-interval=30", "--election-timeout=300", "--pre-vote",
       // Each round writes a revision. Without compaction the quota fills in days.
       "--auto-compaction-mode=periodic", "--auto-compaction-retention=1m", "--snapshot-count=10000",
-      "--max-wals=2", "--max-snapshots=2",
+      "--max-wals=2",
       // That check refuses to add a member for five seconds after any other has started.
       "--strict-reconfig-check=false",
       // The authority is this etcd's alone, and a host may call from an address other than its
