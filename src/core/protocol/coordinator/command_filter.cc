@@ -27,7 +27,8 @@ size_t TextBytesOf(const pb::Command& command) {
          command.alter().name().size() + command.alter().declared().name().size() +
          command.retire().pass().size() + command.retire().file().size() +
          command.admit().pass().size() + command.admit().file().size() +
-         command.stop().name().size() + command.promote().path().size();
+         command.stop().name().size() + command.promote().path().size() +
+         command.exclude().files().ByteSizeLong();
 }
 
 pb::Outcome OutcomeOf(std::string error) {

@@ -120,6 +120,14 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
       outcome.set_notice(Retire(command.retire()));
       return note("pass", fmt::format("retired {} of pass '{}'", outcome.notice(),
                                       command.retire().pass()));
+    case pb::Command::kExclude: {
+      const pb::Exclusion& files = command.exclude().files();
+      Exclude(command.exclude(), outcome);
+      if (files.path().empty()) return;
+      return note("pass", fmt::format("{} {} from pass '{}'",
+                                      command.exclude().undo() ? "ceased to exclude" : "excluded",
+                                      files.path(), files.pass()));
+    }
     case pb::Command::kPromote:
       *state_.mutable_promotion() = command.promote();
       state_.mutable_promotion()->set_unix_millis(unix_millis_);

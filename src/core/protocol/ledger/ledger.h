@@ -226,6 +226,9 @@ class Ledger {
   void UsePass(pb::WorkerRecord& worker, const pb::PassUse& use);
   std::string Retire(const pb::Command::Retire& retire);  // Returns the files' names.
   std::string Admit(const pb::Command::Retire& admit);    // Likewise.
+  void Exclude(const pb::Command::Exclude& exclude, pb::Outcome& outcome);
+  void KeepExclusions(pb::PassRecord& pass);
+  void NoteNewParts(pb::PassRecord& pass, uint64_t count);
   pb::PassRecord& PassInUse(const std::string& name);
   void NoteIfFinished(pb::PassRecord& pass);
   void LeavePass(pb::WorkerRecord& worker);

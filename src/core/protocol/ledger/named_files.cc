@@ -8,6 +8,7 @@
 #include <set>
 
 #include "core/base/hash.h"
+#include "core/protocol/ledger/exclusions.h"
 #include "core/protocol/ledger/known_files.h"
 #include "core/protocol/ledger/pass_files.h"
 #include "core/protocol/ledger/pass_parts.h"
@@ -39,7 +40,7 @@ bool Fits(const pb::Part& part, std::string_view file) {
 std::vector<pb::Part*> PartsSetAside(pb::PassRecord& pass, std::string_view file) {
   std::vector<pb::Part*> parts;
   for (pb::Part& part : *pass.mutable_parts()) {
-    if (part.has_set_aside() && Fits(part, file)) parts.push_back(&part);
+    if (part.has_set_aside() && !IsExcluded(part) && Fits(part, file)) parts.push_back(&part);
   }
   return parts;
 }
@@ -132,7 +133,7 @@ std::vector<std::string> WarningsOf(const pb::PassRecord& pass) {
     list.push_back(fmt::format("{} ({})", PathOf(part), cause));
   };
   for (const pb::Part& part : pass.parts()) {
-    if (!part.has_set_aside()) continue;
+    if (!part.has_set_aside() || IsExcluded(part)) continue;
     add(part.source().refusal().empty() ? untrained : aside, part, part.set_aside().cause());
   }
   for (const pb::NamedFile& file : pass.files().named()) {

@@ -68,6 +68,7 @@ void Describe(const pb::PassRecord& pass, const pb::Part& part, uint32_t rules,
   file.set_name(part.name());
   if (part.has_source()) {
     file.set_contents(KeyOf(part.source()));
+    if (rules >= kRulesWithExclusions) file.set_path(part.source().path());
     return file.set_is_hashed(true);
   }
   const pb::Origin& origin = part.origin();
@@ -242,6 +243,22 @@ void NoteTakenFiles(pb::LedgerState& state, const pb::PassRecord& pass, uint64_t
     Describe(pass, part, state.rules(), *taken.Add());
   }
   taken.DeleteSubrange(0, std::max(taken.size() - kTakenFilesKept, 0));
+}
+
+std::map<std::string, std::vector<std::string>> TrainedFiles(const pb::LedgerState& state) {
+  absl::flat_hash_set<std::pair<std::string, std::string>> untouched;
+  for (const pb::PassRecord& pass : state.passes()) {
+    const Ranges untrained = UntrainedItems(state, pass);
+    for (const pb::Part& part : pass.parts()) {
+      if (CountIn(untrained, part) == part.items()) untouched.emplace(pass.name(), part.name());
+    }
+  }
+  std::map<std::string, std::vector<std::string>> files;
+  for (const pb::TakenFile& file : state.taken_files()) {
+    if (untouched.contains(std::pair(file.pass(), file.name()))) continue;
+    files[file.pass()].push_back(file.path().empty() ? FileNameOf(file.name()) : file.path());
+  }
+  return files;
 }
 
 void UndoTrainingSince(const pb::LedgerState& saved, pb::LedgerState& state) {

@@ -2,6 +2,7 @@
 // undone.
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -39,6 +40,8 @@ std::string DescribeGoneFiles(const std::string& pass, const std::vector<std::st
 std::string ListFiles(const std::vector<std::string>& names);
 
 void NoteTakenFiles(pb::LedgerState& state, const pb::PassRecord& pass, uint64_t new_parts);
+// By pass, in its order: those of the latest files that were taken, of which something is trained.
+std::map<std::string, std::vector<std::string>> TrainedFiles(const pb::LedgerState& state);
 // Before a rollback to `saved`: notes the files that it has, and that were trained further since.
 void UndoTrainingSince(const pb::LedgerState& saved, pb::LedgerState& state);
 // `state` has just been given the passes of `saved`.

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "core/model/size_limits.h"
+#include "core/protocol/ledger/exclusions.h"
 #include "core/protocol/ledger/file_digests.h"
 #include "core/protocol/ledger/file_rules.h"
 #include "core/protocol/ledger/ledger.h"
@@ -235,6 +236,7 @@ pb::PassRecord& Ledger::AddPass(const pb::Command::JoinPass& join) {
   if (join.has_recalled()) {
     pass = join.recalled();
     state_.set_archived_passes(std::max<uint64_t>(state_.archived_passes(), 1) - 1);
+    KeepExclusions(pass);
   } else {
     pass = NewPass(join);
     NoteIfFinished(pass);
@@ -257,7 +259,7 @@ void Ledger::GrowPass(const pb::Command::JoinPass& join, pb::Outcome& outcome) {
   grown.set_since_version(pass->since_version());
   *pass = std::move(grown);
   for (std::string& event : events) Note("pass", std::move(event));
-  NoteTakenFiles(state_, *pass, outcome.new_parts());
+  NoteNewParts(*pass, outcome.new_parts());
   if (is_hashed) {
     // Workers that survey the files join with an empty listing.
     if (!join.listing().parts().empty()) NoteWholeListing(*pass, outcome);
@@ -292,9 +294,30 @@ std::string Ledger::Admit(const pb::Command::Retire& admit) {
   pb::PassRecord& pass = PassInUse(admit.pass());
   const int parts_before = pass.parts_size();
   const std::vector<std::string> names = AdmitFiles(pass, admit.file());
-  NoteTakenFiles(state_, pass, pass.parts_size() - parts_before);
+  NoteNewParts(pass, pass.parts_size() - parts_before);
   if (pass.has_files()) pass.mutable_files()->set_changed_unix_millis(unix_millis_);
   return ListFiles(names);
+}
+
+void Ledger::Exclude(const pb::Command::Exclude& exclude, pb::Outcome& outcome) {
+  pb::PassRecord& pass = PassInUse(exclude.files().pass());
+  if (!exclude.files().path().empty()) {
+    ChangeExclusions(state_, pass, exclude);
+    KeepExclusions(pass);
+    pass.mutable_files()->set_changed_unix_millis(unix_millis_);
+  }
+  for (const pb::Exclusion& each : state_.exclusions()) {
+    if (each.pass() == pass.name()) outcome.add_names(each.path());
+  }
+}
+
+void Ledger::KeepExclusions(pb::PassRecord& pass) {
+  if (ApplyExclusions(state_, pass)) NoteIfFinished(pass);
+}
+
+void Ledger::NoteNewParts(pb::PassRecord& pass, uint64_t count) {
+  NoteTakenFiles(state_, pass, count);
+  KeepExclusions(pass);
 }
 
 uint64_t Ledger::FirstUnsavedItem(const pb::PassRecord& pass) const {

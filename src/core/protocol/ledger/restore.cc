@@ -11,6 +11,7 @@
 #include <set>
 
 #include "core/protocol/ledger/clipping.h"
+#include "core/protocol/ledger/exclusions.h"
 #include "core/protocol/ledger/fleet.h"
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/ledger/pass_files.h"
@@ -310,9 +311,11 @@ void Ledger::TakeOver(const pb::LedgerState& saved, RoundEffect& effect) {
   state_.set_archived_passes(saved.archived_passes());
   // The checkpoint's archive names members of its own.
   state_.set_last_member(std::max(state_.last_member(), saved.last_member()));
+  AddExclusionsOf(saved, state_);
   for (pb::PassRecord& pass : *state_.mutable_passes()) {
     pass.set_since_version(version());
     pass.clear_permits();
+    KeepExclusions(pass);
     if (pass.last_member() != 0) pass.set_last_member(state_.last_member());
   }
 }

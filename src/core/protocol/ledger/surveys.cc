@@ -217,7 +217,7 @@ void Ledger::TakeNews(const pb::Command& command, pb::Outcome& outcome) {
   const int parts_before = pass.parts_size();
   for (std::string& event : TakeParts(pass, news, version(), state_.rules()))
     Note("pass", std::move(event));
-  NoteTakenFiles(state_, pass, pass.parts_size() - parts_before);
+  NoteNewParts(pass, pass.parts_size() - parts_before);
   GrantClaims(record, news, blank, *outcome.mutable_findings());
   if (news.listed_all()) NoteWholeListing(pass, outcome);
 }
@@ -231,8 +231,8 @@ bool Ledger::WorkerHasGone(const pb::Claim& claim) const {
 void Ledger::NoteWholeListing(pb::PassRecord& pass, pb::Outcome& outcome) {
   const int parts_before = pass.parts_size();
   for (std::string& event : EndUpgrade(pass, version())) Note("pass", std::move(event));
-  NoteTakenFiles(state_, pass, pass.parts_size() - parts_before);
   outcome.set_new_parts(outcome.new_parts() + pass.parts_size() - parts_before);
+  NoteNewParts(pass, pass.parts_size() - parts_before);
   if (!HasUndoneFiles(state_, pass.name())) return;
   const std::vector<std::string> gone = SettleUndoneFiles(state_, pass);
   if (gone.empty()) return;
