@@ -26,7 +26,7 @@ void Announcer::OnBeat(Client& client) {
                       (has_acknowledged_ && client.beat.seen_version() == 0) ||
                       (!client.beat.commands().empty() && clients_.MayBeLate(client)) ||
                       JoinsTooLate(client);
-  const bool to_park = client.asked_to_park && !client.beat.worker().parking();
+  const bool to_park = client.verdict.parks && !client.beat.worker().parking();
   if (!OutcomesFor(client).empty() || behind || to_park || client.HasYetToHearOfRelease() ||
       host_.Now() - client.viewed > ForFleet(kLongestWithoutView, tip_.live().size())) {
     SendView(client);

@@ -8,19 +8,11 @@
 
 #include "core/protocol/ledger/meetings.h"
 #include "core/protocol/ledger/settings.h"
-#include "core/protocol/timing/replication.h"
 #include "core/protocol/timing/views.h"
 #include "core/protocol/timing/workers.h"
 #include "core/protocol/wire/fleet_size.h"
 
 namespace paceline {
-namespace {
-
-// In all, within one silence or wait, however many stalls and cuts that spans.
-constexpr Duration kMostTimeToReconnect = 2 * timing::kLongestStall;
-static_assert(kMostTimeToReconnect > timing::kLongestStall + timing::kWorkerTakeoverGrace);
-
-}  // namespace
 
 ClientRoster::ClientRoster(Host& host, const Ledger& ledger, Hearing& hearing)
     : host_(host), ledger_(ledger), hearing_(hearing) {
@@ -31,7 +23,7 @@ ClientRoster::~ClientRoster() {
   hearing_.carried().clear();
   for (const auto& client : clients_) {
     if (client->beat.has_worker())
-      hearing_.carried()[client->peer] = hearing_.attended() - client->attended;
+      hearing_.carried()[client->peer] = (hearing_.now() - client->heard_at).attended;
   }
 }
 
@@ -55,7 +47,8 @@ Client* ClientRoster::OnBeat(Sender from, pb::ClientBeat beat, Peer via) {
     client.presence.reset();
   }
   client.beat = std::move(beat);
-  MarkHeard(client);
+  client.heard = host_.Now();
+  client.heard_at = hearing_.now();
   client.seen_sending.reset();
   client.hung_up = client.quit = false;
   Recount(client);
@@ -117,24 +110,14 @@ void ClientRoster::OnDisconnect(Peer peer) {
   Erase(*client);
 }
 
-void ClientRoster::MarkHeard(Client& client) const {
-  client.heard = host_.Now();
-  client.listened = hearing_.listened();
-  client.attended = hearing_.attended();
-}
-
 Duration ClientRoster::NoticeableSilence() const {
   return ForFleet(kCoordinatorSilenceForClient, ledger_.live().size());
 }
 
 Duration ClientRoster::Silence(const Client& client) const {
-  const Duration unexcused =
-      std::min(hearing_.listened() - client.listened, hearing_.heard_until() - client.heard);
-  return std::max(unexcused, BeyondExcuse(hearing_.attended() - client.attended));
-}
-
-Duration ClientRoster::BeyondExcuse(Duration attended) const {
-  return attended - ForFleet(kMostTimeToReconnect, ledger_.live().size());
+  Hearing::Span span = hearing_.now() - client.heard_at;
+  span.listened = std::min(span.listened, hearing_.heard_until() - client.heard);
+  return span.Counted(ledger_.live().size());
 }
 
 // If several workers have fallen silent and not one is heard, the way to them has more likely
@@ -198,7 +181,7 @@ bool ClientRoster::IsPresent(const Client& client) const {
 std::optional<pb::Departure> ClientRoster::DepartureOf(const Client& client,
                                                        MemberId member) const {
   const pb::WorkerBeat& worker = client.beat.worker();
-  const bool dies = !client.death.empty() && client.judged_as == member;
+  const bool dies = !client.verdict.death.empty() && client.judged_as == member;
   const bool leaves = worker.member() == member && worker.leaving();
   const bool parks = worker.member() == member && worker.parking();
   if (!dies && !leaves && !parks) return std::nullopt;
@@ -214,9 +197,9 @@ std::optional<pb::Departure> ClientRoster::DepartureOf(const Client& client,
     return departure;
   }
   if (dies) {
-    departure.set_death(client.death);
-    departure.set_slow_items(client.slow_items);
-    if (client.slow_items > 0) departure.set_lost_retries(client.fatal_retry);
+    departure.set_death(client.verdict.death);
+    departure.set_slow_items(client.verdict.slow_items);
+    if (client.verdict.slow_items > 0) departure.set_lost_retries(client.verdict.retry);
     return departure;
   }
   departure.set_parks(true);
@@ -251,9 +234,10 @@ void ClientRoster::Erase(Client& client) {
 Client& ClientRoster::Of(const pb::WorkerRecord& worker) {
   if (Client* known = Find(worker.session())) return *known;
   Client& client = FindOrAdd(worker.session());
-  MarkHeard(client);
+  client.heard = host_.Now();
+  client.heard_at = hearing_.now();
   if (const auto silence = hearing_.carried().extract(client.peer))
-    client.attended -= silence.mapped();
+    client.heard_at.attended -= silence.mapped();
   client.beat.mutable_worker()->set_name(worker.name());
   return client;
 }
@@ -340,7 +324,8 @@ void ClientRoster::Recount() {
 
 void ClientRoster::Recount(Client& client) {
   // A verdict is on one incarnation, and must not outlive it.
-  if (!client.death.empty() && !DepartureOf(client, client.judged_as)) client.death.clear();
+  if (!client.verdict.death.empty() && !DepartureOf(client, client.judged_as))
+    client.verdict.death.clear();
   for (const auto& [peer, held_from] : groups_.Update(client.peer, OfferedSteps(client))) {
     Client& linked = *clients_[positions_.at(peer)];
     if (std::exchange(linked.held_from, held_from) == held_from) continue;
@@ -359,7 +344,7 @@ void ClientRoster::TakeStock(Client& client) {
   const pb::WorkerRecord* record = WorkerOf(client);
   const pb::LedgerState& state = ledger_.state();
   const auto needs_round = [&](const pb::Command& command) { return NeedsRound(client, command); };
-  const bool is_urgent = !client.death.empty() || DepartureOf(client, worker.member()) ||
+  const bool is_urgent = !client.verdict.death.empty() || DepartureOf(client, worker.member()) ||
                          JoinOf(client) || ArrivalOf(client) ||
                          std::ranges::any_of(client.beat.commands(), [&](const auto& command) {
                            return !command.pin().follower() && needs_round(command);

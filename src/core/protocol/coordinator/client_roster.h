@@ -12,6 +12,7 @@
 #include "core/protocol/coordinator/command_filter.h"
 #include "core/protocol/coordinator/group_barrier.h"
 #include "core/protocol/coordinator/hearing.h"
+#include "core/protocol/coordinator/verdict.h"
 #include "core/protocol/host.h"
 #include "core/protocol/ledger/ledger.h"
 
@@ -29,8 +30,7 @@ struct Client {
   Role role = Role::kWorker;
   pb::ClientBeat beat;  // The latest.
   Time heard;
-  Duration listened{};               // Hearing::listened() at that time.
-  Duration attended{};               // Likewise.
+  Hearing::Span heard_at;            // The same, on the clock of silence.
   Version met_at = 0;                // The ledger's, when it first spoke or spoke again.
   std::optional<Time> seen_sending;  // By another, while it was silent here.
   Time in_pass_since;                // Its first beat that named its present pass.
@@ -60,9 +60,8 @@ struct Client {
     std::optional<Time> last_at;
     Duration keep_out{};
   };
-  std::optional<Time> waited_on_since;
+  std::optional<Hearing::Span> waited;  // By the others, while they wait for it.
   Clock waited_on_at = 0;
-  Duration wait_attended{};  // Of that wait, while neither a server nor a transfer held it up.
   Task task;
   Duration time_on_task{};     // Less any in which it waited for the job.
   Duration longest_silence{};  // Of late: it fades.
@@ -72,12 +71,8 @@ struct Client {
   Strikes strikes;
   uint32_t lost_retries = 0;  // The most of any batch. It stops rising once they get long enough.
 
-  // The watch's verdict.
   MemberId judged_as = 0;
-  std::string death;  // Why the next round should declare it dead.
-  uint64_t slow_items = 0;
-  uint32_t fatal_retry = 0;  // Which retry of a batch that death ends, if any.
-  bool asked_to_park = false;
+  WorkerVerdict verdict;
   bool kept_out = false;
   std::optional<pb::Attendance::Presence> presence;
 
@@ -158,8 +153,6 @@ class ClientRoster {
   bool IsPresent(const Client& client) const;
   // Since its last beat, less any time in which it could not have been heard.
   Duration Silence(const Client& client) const;
-  // What is left of a span of Hearing::attended(), after the most that stalls and cuts can excuse.
-  Duration BeyondExcuse(Duration attended) const;
   // The steps that the ledger would admit now, in order.
   Steps OfferedSteps(const Client& client) const;
   // Those of them that are not held back for a group.
@@ -176,7 +169,6 @@ class ClientRoster {
 
  private:
   Client& FindOrAdd(Peer peer);
-  void MarkHeard(Client& client) const;
   Duration NoticeableSilence() const;
   const pb::WorkerRecord* RecordOf(const Client& client) const;
   bool IsMember(const Client& client) const;

@@ -32,7 +32,7 @@ uint32_t MostAtOnce(const std::vector<const Client*>& clients) {
 }  // namespace
 
 bool Companies::IsIdleTimeoutOver(Duration since) const {
-  return ToSeconds(clients_.hearing().listened() - since) >
+  return ToSeconds(clients_.hearing().now().listened - since) >
          ledger_.state().settings().idle_timeout();
 }
 

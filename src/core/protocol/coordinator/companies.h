@@ -30,7 +30,7 @@ class Companies {
 
   const Ledger& ledger_;
   ClientRoster& clients_;
-  Duration began_at_ = clients_.hearing().listened();
+  Duration began_at_ = clients_.hearing().now().listened;
   // Counted for each version, so that the view of a lockstep round has all who took part in it.
   mutable ByName<uint32_t> sharers_;
   mutable Version counted_at_ = 0;

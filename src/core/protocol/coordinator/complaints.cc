@@ -95,7 +95,7 @@ void Complaints::Tally(const Client& client, std::vector<Loss>& losses) {
     Loss& loss = losses[shard];
     loss.in_all += lasted;
     const bool holds_up =
-        client.waited_on_since || !client.beat.has_worker() || client.beat.worker().connecting();
+        client.waited || !client.beat.has_worker() || client.beat.worker().connecting();
     if (holds_up) loss.in_waiting = std::max(loss.in_waiting, lasted);
   }
 }

@@ -29,7 +29,7 @@ void Usher::Review() {
     if (client == nullptr) continue;
     seated.emplace_back(&record, client);
     if (std::ranges::any_of(record.attendance().seats(), IsStaying)) {
-      const Stay now{record.attendance().sequence(), clients_.hearing().listened()};
+      const Stay now{record.attendance().sequence(), clients_.hearing().now().listened};
       const Stay known = stays_[client->peer];
       stays[client->peer] = known.sequence == now.sequence ? known : now;
     }
@@ -49,18 +49,11 @@ Usher::Death Usher::FollowDeath(const Client& client) const {
   const pb::WorkerBeat& beat = client.beat.worker();
   const Client::Task task{beat.totals().steps(), beat.activity()};
   const auto known = deaths_.find(client.peer);
-  Death death = known == deaths_.end() ? Death{clients_.hearing().listened(), task,
+  Death death = known == deaths_.end() ? Death{clients_.hearing().now().listened, task,
                                                was_in_lockstep_ || ledger_.InLockstep()}
                                        : known->second;
   death.went_on = death.went_on || beat.went_on() || task != death.task;
   return death;
-}
-
-bool Usher::WasKilledInAdapter(const Client& client) const {
-  const auto& seats = client.beat.worker().attendance().seats();
-  return client.quit && !seats.empty() &&
-         std::ranges::all_of(seats, IsOfAdapter, &pb::Seat::barrier) &&
-         ToSeconds(clients_.Silence(client)) > ledger_.state().settings().silent_timeout();
 }
 
 pb::Attendance::Presence Usher::Judge(const pb::WorkerRecord& record, const Client& client) const {
@@ -72,8 +65,11 @@ pb::Attendance::Presence Usher::Judge(const pb::WorkerRecord& record, const Clie
       (death != deaths_.end() && MayHangIn(death->second.task.second, death->second.in_lockstep));
   const bool hangs = may_hang && death != deaths_.end() && !death->second.went_on &&
                      std::ranges::none_of(record.attendance().seats(), IsStaying) &&
-                     clients_.hearing().listened() - death->second.at > patience;
-  const bool is_given_up = WasKilledInAdapter(client) || clients_.Silence(client) >= patience;
+                     clients_.hearing().now().listened - death->second.at > patience;
+  const Duration silence = clients_.Silence(client);
+  const bool is_given_up =
+      silence >= patience ||
+      WasKilledInAdapter(ledger_.state().settings(), client.beat.worker(), client.quit, silence);
   if (hangs || (HasGone(record) && is_given_up)) {
     return pb::Attendance::GONE;
   }
@@ -96,7 +92,7 @@ void Usher::FillView(const Client& client, pb::View::Fleet& fleet) const {
   if (stay->second.sequence != record->attendance().sequence()) return;
   const auto is_current = [&](const pb::WorkerRecord& other) {
     const Client* its = clients_.Find(other.session());
-    return its != nullptr && !its->hung_up && its->listened > stay->second.since &&
+    return its != nullptr && !its->hung_up && its->heard_at.listened > stay->second.since &&
            its->beat.worker().attendance().sequence() == other.attendance().sequence();
   };
   fleet.set_standoff(DescribeStandoff(ledger_.state(), *record, is_current));

@@ -15,9 +15,6 @@ class Usher {
   // Writes each verdict into the roster.
   void Review();
   void FillView(const Client& client, pb::View::Fleet& fleet) const;
-  // A whole fleet would stand still for it, so it is not given the idle timeout. The adapter
-  // refuses one that comes back too late.
-  bool WasKilledInAdapter(const Client& client) const;
 
  private:
   // Of a worker that is still heard.

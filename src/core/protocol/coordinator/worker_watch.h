@@ -14,8 +14,7 @@
 
 namespace paceline {
 
-// Whoever holds the others and makes no progress for long enough loses its clock. It is parked if
-// it has no step open, and otherwise declared dead. One that is awaited to rejoin is judged alike.
+// Gathers the evidence on each worker, and has it judged. See verdict.h.
 class WorkerWatch {
  public:
   WorkerWatch(Host& host, const Ledger& ledger, ClientRoster& clients,
@@ -44,11 +43,6 @@ class WorkerWatch {
 
     const pb::WorkerBeat& beat() const { return client->beat.worker(); }
   };
-  struct Verdict {
-    std::string death;
-    bool for_slowness = false;
-    uint32_t retry = 0;
-  };
 
   // What those who have pushed the lowest clock say of the workers that are paused before it.
   class Pushers {
@@ -69,14 +63,10 @@ class WorkerWatch {
   std::string DescribeHang(const std::vector<Worker>& workers) const;
   std::vector<bool> FindWaitedOn(const std::vector<Worker>& workers) const;
   void RunTimers(const Worker& worker, bool waited_on, size_t awaited_transfers, Time since,
-                 Duration attended);
-  bool HasStalled(const Worker& worker, const Pushers& pushers) const;
-  Verdict Judge(const Worker& worker, bool stalled) const;
-  std::string JudgeSilence(const Client& client) const;
-  double StuckSeconds() const;
-  static uint32_t LostRetries(const Worker& worker);
-  Duration Waited(const Client& client) const;
-  void Sentence(Client& client, MemberId member, Verdict verdict);
+                 Hearing::Span passed);
+  WorkerEvidence EvidenceOn(const Worker& worker, const Pushers& pushers) const;
+  Duration StuckAfter() const;
+  void Sentence(Client& client, MemberId member, WorkerVerdict verdict);
   void KeepOut(bool fleet_is_working);
   std::string WhyKeptOut(const Client& client) const;
 
@@ -89,7 +79,8 @@ class WorkerWatch {
   Usher usher_;
   Complaints complaints_;
   Time reviewed_;
-  Duration attended_ = clients_.hearing().attended();  // At that time.
+  Hearing::Span reviewed_at_ = clients_.hearing().now();
+  Duration round_trip_{};
   bool servers_at_fault_ = false;
   bool pushers_close_at_stop_ = false;
   bool needs_recount_ = false;

@@ -1,4 +1,4 @@
-// When rounds are sealed, and how long the fleet waits for a worker.
+// When rounds are sealed, and when a worker is silent. coordinator/verdict.cc has the patience.
 #pragma once
 
 #include "core/base/time.h"
@@ -26,33 +26,6 @@ inline constexpr Duration kClientAbsentAfter = 2s;
 inline constexpr Duration kClientForgottenAfter = 10s;
 static_assert(kUsualWorkerSilence + kLongestSharedDelay < kClientAbsentAfter);
 static_assert(kClientAbsentAfter < kClientForgottenAfter);
-
-// A worker that others wait for. Cycles are the fleet's median step with its input. Parking loses
-// nothing, so it comes sooner than dropping a step.
-// A step that takes this many of the fleet's cycles, or of its worker's own, has not stalled.
-inline constexpr int kCyclesOfALaggard = 3;
-inline constexpr int kCyclesToPark = 4;
-inline constexpr int kCyclesToPassOver = 6;
-inline constexpr int kStepsToBeStuck = 20;
-// Each retry of a batch gets this many times as long as the try before it could have had.
-inline constexpr int kRetryGrowth = 4;
-// A worker that only reads or uploads gets this many times as long.
-inline constexpr int kPatienceInTransit = 10;
-inline constexpr Duration kLeastWaitToPark = 200ms;
-inline constexpr Duration kLeastWaitToPassOver = 500ms;
-// For a step that no loop would redo, and between the steps of a loop that skips no clock. It is
-// under a twentieth of a minute.
-inline constexpr Duration kLeastWaitToSurprise = 2s;
-static_assert(kCyclesOfALaggard < kCyclesToPark && kCyclesToPark < kCyclesToPassOver &&
-              kCyclesToPassOver < kStepsToBeStuck);
-static_assert(kUsualWorkerSilence < kLeastWaitToPark && kLeastWaitToPark < kLeastWaitToPassOver &&
-              kLeastWaitToPassOver < kLeastWaitToSurprise);
-
-// A worker that holds the fleet again and again is kept out for longer each time.
-inline constexpr Duration kFirstKeepOut = 2s;
-inline constexpr int kKeepOutGrowth = 4;
-inline constexpr Duration kLongestKeepOut = 30s;
-inline constexpr Duration kWorkerStrikeLifetime = 2 * kLongestKeepOut;
 
 // Added to a step's deadline, so that a timer's noise trims nothing.
 inline constexpr Duration kTrimJitter = 2ms;

@@ -1,0 +1,148 @@
+#include "core/protocol/coordinator/verdict.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/protocol/ledger/meetings.h"
+#include "core/protocol/ledger/pass_queue.h"
+#include "core/protocol/ledger/settings.h"
+#include "core/protocol/timing/replication.h"
+#include "core/protocol/wire/fleet_size.h"
+
+namespace paceline {
+namespace {
+
+using Beat = pb::WorkerBeat;
+
+// Cycles are steps with their input. Parking loses nothing, so it comes sooner than a drop.
+constexpr int kCyclesToPark = 4;
+constexpr int kCyclesToPassOver = 6;
+constexpr int kOwnCyclesToPassOver = 3;
+constexpr Duration kLeastWaitToPark = 200ms;
+constexpr Duration kLeastWaitToPassOver = 500ms;
+// For a step that no loop would redo, and between the steps of a loop that skips no clock.
+constexpr Duration kLeastWaitToSurprise = 2s;
+constexpr int kRetryGrowth = 4;
+
+// Only a new process needs time to start. One that rejoins has started already. The first step
+// lasts until it is ready, or the time that it took would count against its upload.
+bool IsStarting(const WorkerEvidence& it) {
+  const Beat& beat = it.beat.worker();
+  const bool has_unsaved_step = beat.wanted_clock() > it.record.next_clock();
+  return !it.record.has_pushed() && beat.totals().steps() <= (has_unsaved_step ? 1 : 0);
+}
+
+// In a pass, any worker may get the batch. Otherwise the same process takes it again.
+uint32_t LostRetries(const WorkerEvidence& it) {
+  if (it.beat.worker().pass().empty()) return it.lost_retries;
+  uint32_t lost = 0;
+  for (const pb::Range& range : PeekItems(it.record.share(), 0, it.beat.worker().offered_items())) {
+    lost = std::max(lost, range.lost_retries());
+  }
+  return lost;
+}
+
+// What an overload or a full link adds to the silence that is borne.
+Duration Excuse(const WorkerEvidence& it) {
+  if (it.quit) return 0s;
+  if (it.seen_sending) return it.allowance + timing::kLongestCrowding;
+  const Duration grace = timing::GraceFor(it.round_trip);
+  // Its own slices can keep its beats out of a full link a third time, which takes twice as long.
+  const bool uploads = grace > 0s && it.beat.transferring() && it.beat.worker().staging();
+  return it.allowance + grace + (uploads ? 4 * timing::kRetransmission : 0s);
+}
+
+bool IsSilent(const WorkerEvidence& it) {
+  const pb::Settings& settings = it.state.settings();
+  const bool is_awaited =
+      it.waited || WasKilledInAdapter(settings, it.beat.worker(), it.quit, it.silence);
+  const double timeout = is_awaited ? settings.silent_timeout() : settings.idle_timeout();
+  return it.silence > ForFleet(FromSeconds(timeout), it.live_workers) + Excuse(it);
+}
+
+// Of a worker that has no step open, or has set it aside.
+bool IsIdle(const WorkerEvidence& it) {
+  const Beat& beat = it.beat.worker();
+  if (beat.activity() == Beat::PAUSED) {
+    if (!it.lockstep) return it.waited || !beat.step_open();
+    return (beat.wanted_clock() <= it.state.minimum() && it.others_go_on) ||
+           it.waited > FromSeconds(it.state.settings().start_timeout());
+  }
+  if (!it.waited || beat.activity() == Beat::IN_STEP) return false;
+  if (beat.activity() == Beat::STOPPED) return true;
+  if (it.lockstep) return beat.activity() == Beat::BETWEEN_STEPS && it.others_close;
+  const Duration least =
+      beat.step_kind() == Beat::EVERY_CLOCK ? kLeastWaitToSurprise : kLeastWaitToPark;
+  return beat.activity() == Beat::OUT_OF_ITEMS ||
+         it.time_on_task > std::max(least, kCyclesToPark * it.cycle);
+}
+
+// Of an open step that others wait for.
+bool MayBePassedOver(const WorkerEvidence& it) {
+  static const double kUsualStuckTimeout = DefaultSettings().stuck_timeout();
+  const Beat& beat = it.beat.worker();
+  // An operator who raises `stuck_timeout` wants every step to have it.
+  if (it.lockstep || it.cycle == 0s || it.state.settings().stuck_timeout() > kUsualStuckTimeout) {
+    return false;
+  }
+  // A step that would be lost is not given up for a stall that has cost nobody anything yet.
+  const bool expendable =
+      beat.step_kind() == Beat::REDONE ||
+      (beat.step_kind() == Beat::SKIPPABLE && !IsStarting(it) && it.waited > kLeastWaitToSurprise);
+  return expendable && it.time_on_task - it.allowance >
+                           std::max({kLeastWaitToPassOver, kCyclesToPassOver * it.cycle,
+                                     kOwnCyclesToPassOver * FromSeconds(beat.cycle_seconds())});
+}
+
+// Of a worker that is heard, and that others have waited for.
+WorkerVerdict JudgeWait(const WorkerEvidence& it) {
+  const Beat& beat = it.beat.worker();
+  if (!it.complaint.empty()) {
+    const bool at_once = it.cut_off && !it.lockstep;
+    return {at_once || it.waited > it.stuck_after ? it.complaint : ""};
+  }
+  if (beat.activity() == Beat::PAUSED) return {};
+  const bool in_step = beat.activity() == Beat::IN_STEP;
+  if (in_step && MayBePassedOver(it)) {
+    return {.death = fmt::format("its step had taken {:.1f} s, and others waited",
+                                 ToSeconds(it.time_on_task)),
+            .slow_items = beat.offered_items()};
+  }
+  // A long batch looks like one that hangs. So each try ends, and the next gets longer.
+  const bool retries = beat.step_kind() == Beat::RETRY && (in_step || beat.staging());
+  const uint32_t retry = retries ? LostRetries(it) + 1 : 0;
+  const double limit = std::max(ToSeconds(it.stuck_after) * std::pow(kRetryGrowth, retry),
+                                IsStarting(it) ? it.state.settings().start_timeout() : 0);
+  const double waited = ToSeconds(it.waited.value_or(0s));
+  if (waited <= limit) return {};
+  return {
+      .death = fmt::format("others waited {:.1f} s for {}", waited,
+                           retries ? fmt::format("try {} of one batch", retry + 1) : "one step"),
+      .slow_items = in_step ? beat.offered_items() : 0,
+      .retry = retry};
+}
+
+}  // namespace
+
+bool WasKilledInAdapter(const pb::Settings& settings, const Beat& beat, bool quit,
+                        Duration silence) {
+  const auto& seats = beat.attendance().seats();
+  return quit && !seats.empty() && std::ranges::all_of(seats, IsOfAdapter, &pb::Seat::barrier) &&
+         ToSeconds(silence) > settings.silent_timeout();
+}
+
+// The more it would cost to go on without a worker, the longer it gets.
+WorkerVerdict Judge(const WorkerEvidence& it) {
+  if (IsSilent(it)) return {fmt::format("silent for {:.1f} s", ToSeconds(it.silence))};
+  if (it.record.state() == pb::WorkerRecord::PARKED || !it.state.started()) return {};
+  const bool idles = IsIdle(it);
+  // It has nothing to lose, so it need not agree as one does that is parked.
+  if (idles && it.record.awaited()) return {"it has paused or stopped, and others waited"};
+  WorkerVerdict verdict = it.waited > 0s && !it.servers_at_fault ? JudgeWait(it) : WorkerVerdict();
+  verdict.parks = idles;
+  return verdict;
+}
+
+}  // namespace paceline
