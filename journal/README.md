@@ -75,6 +75,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Rebuilding a replica under load](rebuilding.md)
 - [Moving a replica](moving-replicas.md)
 - [Time in which nobody could be heard](unheard-time.md)
+- [Judging workers](judging-workers.md)
 - [Restarting under load](planned-handover.md)
 
 ## Stored state

@@ -4,6 +4,6 @@
 
 **Cause.** Silence is all that the coordinator sees of a dead worker, too.
 
-**Open.** No timeout tells the two apart. A loop over batches repeats the step, so it loses nothing.
+**Open.** No timeout tells the two apart. A loop over batches repeats the step, so it loses nothing. Lockstep now [waits ten seconds](../judging-workers.md).
 
 **Test.** `tests/bugs/50-gray-failures/starved_worker_is_declared_dead.py`.

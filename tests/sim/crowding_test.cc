@@ -17,7 +17,7 @@ class Crowding : public WorkerStory {
 
   // Its last beat says nothing of the upload.
   void LoseBeatsFromNextUpload(uint64_t bytes_per_second) {
-    plan_.bound = kLockstep;
+    SetImpatientLockstep();
     plan_.habits.read_percent = 0;
     Start(3);
     Await("a step", [&] { return worker(0).computing() && worker(0).pending() == 0; });

@@ -33,7 +33,7 @@ TEST_F(Fleet, GoesOnWithoutAPausedWorkerWhichRejoinsByItself) {
 }
 
 TEST_F(Fleet, BlamesNobodyForAStallThatMostWorkersShare) {
-  plan_.bound = kLockstep;
+  SetImpatientLockstep();
   Start(100);
   for (int i = 10; i < 100; ++i) worker(i).Pause();
   RunFor(1s);
@@ -154,7 +154,7 @@ TEST_P(FleetOfSize, BeatsNoMoreOftenThanAThousandWorkers) {
 
 TEST_P(FleetOfSize, WaitsForASilentWorkerInProportion) {
   const Duration patience = GetParam() * 500us;
-  plan_.bound = kLockstep;
+  SetImpatientLockstep();
   Start(GetParam());
   worker(17).HangFrom(0);
   RunFor(3s);

@@ -52,7 +52,7 @@ TEST_F(Outage, OfTheServersNetworkCostsALoneWorkerNoStep) {
 }
 
 TEST_F(Outage, OfTheServersNetworkCostsNoStepHoweverLongItLasts) {
-  plan_.bound = kLockstep;
+  SetImpatientLockstep();
   plan_.settings.set_start_timeout(5);
   Start(4);
   IsolateServersFor(30s);
@@ -61,7 +61,7 @@ TEST_F(Outage, OfTheServersNetworkCostsNoStepHoweverLongItLasts) {
 }
 
 TEST_F(Outage, ThatBreaksTheConnectionsOfAllWorkersCostsNoStep) {
-  plan_.bound = kLockstep;
+  SetImpatientLockstep();
   Start(4);
   const auto lost = [&](const Process& from, const Process& to) {
     return IsWorker(from) || IsWorker(to);
@@ -76,7 +76,7 @@ TEST_F(Outage, ThatBreaksTheConnectionsOfAllWorkersCostsNoStep) {
 }
 
 TEST_F(Outage, DoesNotSaveAWorkerThatDiedInIt) {
-  plan_.bound = kLockstep;
+  SetImpatientLockstep();
   Start(4);
   IsolateServersFor(5s);
   worker(0).CutPower();

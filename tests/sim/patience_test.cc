@@ -33,6 +33,9 @@ TEST_P(GroupThatDies, WithHalfOfASumReportedHoldsTheRestOnlyBriefly) {
   Await("a step that waits for its group", [&] { return reported; });
   RunFor(10ms);
   for (int i = 4; i < 7; ++i) worker(i).CutPower();
+  for (int i = 4; i < 7 && GetParam() == kLockstep; ++i) {
+    job_->network().Disconnect(job_->ActiveCoordinator(), worker(i).peer());  // Or it would wait.
+  }
   Deliver();
   job_->admin().Evict("w6");
   const Clock begun = worker(0).begun();
@@ -42,6 +45,71 @@ TEST_P(GroupThatDies, WithHalfOfASumReportedHoldsTheRestOnlyBriefly) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Bounds, GroupThatDies, testing::Values(kLockstep, 1));
+
+using Patience = WorkerStory;
+
+TEST_F(Patience, InLockstepOutlastsAPauseButNotAKill) {
+  plan_.bound = kLockstep;
+  Start(3);
+  worker(0).Pause();
+  RunFor(9s);
+  worker(0).Resume();
+  AwaitProgress();
+  EXPECT_EQ(deaths(), 0) << Events();
+  worker(0).Kill();
+  Await(
+      "its death", [&] { return deaths() == 1; }, 700ms);
+}
+
+TEST_F(Patience, WithAPausedMemberOfAGroupCostsNoOtherItsStep) {
+  plan_.bound = kLockstep;
+  plan_.habits.host_group = 1;
+  Start(3);
+  for (int turn = 0; turn < 12; ++turn) {
+    RunFor(2s + turn * 7ms);
+    worker(turn % 3).Pause();
+    RunFor(12s);
+    worker(turn % 3).Resume();
+    AwaitProgress();
+    ASSERT_EQ(deaths(), turn + 1) << Events();
+  }
+}
+
+TEST_F(Patience, UnderABoundHoldsTheOthersForAboutASecond) {
+  plan_.bound = 1;
+  plan_.habits.catches_up = false;
+  Start(3);
+  worker(0).Pause();
+  const Clock begun = worker(0).begun();
+  Await(
+      "the others to go on", [&] { return worker(1).begun() > begun + 3; }, 1300ms);
+}
+
+TEST_F(Patience, UnderABoundBearsOneLapseInAMinute) {
+  plan_.habits.redoes = true;
+  Start(3);
+  const auto deaths_after_a_pause = [&] {
+    worker(0).Pause();
+    RunFor(800ms);
+    worker(0).Resume();
+    AwaitProgress();
+    return deaths();
+  };
+  EXPECT_EQ(deaths_after_a_pause(), 0);
+  RunFor(61s);
+  EXPECT_EQ(deaths_after_a_pause(), 0);
+  RunFor(2s);
+  EXPECT_EQ(deaths_after_a_pause(), 1);
+}
+
+TEST_F(Patience, DoesNotTakeAStallThatItBoreForTheWorkersPace) {
+  plan_.pass_items = 1'000'000;
+  Start(4);
+  worker(0).StallFor(800ms);
+  RunFor(62s);
+  EXPECT_EQ(deaths(), 0) << Events();
+  EXPECT_GT(PaceAfter([&] { SlowDown(800ms); }), 0.94);
+}
 
 class OwnTime : public WorkerStory {
  protected:
@@ -65,7 +133,7 @@ TEST_F(OwnTime, IsNotTimeInAReadThatNoReplicaAnswers) {
 
 // Its last beat said that it computes, and the next ones, which say that it reads, are late.
 TEST_F(OwnTime, IsNotTimeThatNoBeatVouchesFor) {
-  plan_.settings.set_silent_timeout(1);
+  plan_.settings.set_silent_timeout(2);
   plan_.habits.wait_percent = 100;
   Start(3);
   Await("a push", [&] { return !worker(0).computing(); });
@@ -79,7 +147,7 @@ TEST_F(OwnTime, IsNotTimeThatNoBeatVouchesFor) {
                   !beat.transferring() && !beat.worker().staging();
     return Network::Verdict::kPass;
   });
-  RunFor(900ms);
+  RunFor(1800ms);
   Deliver();
   job_->network().ReleaseHeld();
   AwaitProgress();
@@ -109,7 +177,7 @@ TEST_F(OwnTime, IsNotAPauseThatAllRanksTook) {
 }
 
 TEST_F(OwnTime, ASilenceOnFullLinksGetsTheGraceWhateverTheLastBeatSaid) {
-  plan_.bound = kLockstep;
+  SetImpatientLockstep();
   plan_.habits.read_percent = 0;
   Start(3);
   job_->network().set_weather({.latency = 30ms});
@@ -123,7 +191,7 @@ TEST_F(OwnTime, ASilenceOnFullLinksGetsTheGraceWhateverTheLastBeatSaid) {
 }
 
 TEST_F(OwnTime, AnUploadOnFullLinksMayCostThreeBeatsRunning) {
-  plan_.bound = kLockstep;
+  SetImpatientLockstep();
   plan_.habits.read_percent = 0;
   Start(3);
   job_->network().set_weather({.latency = 30ms});

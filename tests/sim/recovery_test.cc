@@ -212,6 +212,7 @@ class GoingDeaf : public Story, public testing::WithParamInterface<bool> {};
 TEST_P(GoingDeaf, ACoordinatorBlamesNoWorker) {
   plan_.bound = kLockstep;
   plan_.settings.set_silent_timeout(0.2);
+  plan_.settings.set_idle_timeout(0.2);
   Start(2);
   worker(1).HangFrom(0);
   RunFor(2s);

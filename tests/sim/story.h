@@ -14,6 +14,13 @@ namespace paceline::sim {
 // its timing, and PACELINE_TRACE=1 prints all that happens.
 class Story : public testing::Test {
  protected:
+  // For stories of what counts as silence: it shows at once, and half a second of it is fatal.
+  void SetImpatientLockstep() {
+    plan_.bound = kLockstep;
+    plan_.settings.set_silent_timeout(0.5);
+    plan_.settings.set_idle_timeout(0.5);
+  }
+
   using Kind = pb::Envelope::BodyCase;
 
   Story();

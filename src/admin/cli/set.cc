@@ -18,8 +18,10 @@ std::string DescribeSettings() {
   const std::map<std::string, std::string> meanings = {
       {"min_workers", "Workers that must join before a new or restored job's first step."},
       {"window", "Steps that a worker may have pushed and not yet saved."},
-      {"silent_timeout", "A silent worker is declared dead after this, if others wait for it."},
-      {"idle_timeout", "The same, if nobody waits."},
+      {"silent_timeout",
+       "A silent worker is declared dead after this, if others wait for it outside lockstep. Half "
+       "of it does if its process has ended, or it has just held them before."},
+      {"idle_timeout", "The same, in lockstep or if nobody waits."},
       {"stuck_timeout",
        "How long others wait for one step of a worker that still sends heartbeats,\n    "
        "or 20 usual steps if that is longer. Outside lockstep they often go on\n    "

@@ -57,7 +57,8 @@ def main(control):
     import paceline
 
     workers, everyone, changed = {}, [], 0
-    with paceline.local_cluster(shards=1, replicas=1, durability="memory") as job:
+    # Were w0 given up in its pause, it would end with StepDropped.
+    with paceline.local_cluster(1, replicas=1, durability="memory", silent_timeout=60) as job:
         try:
             for names in (
                 ["w0"],

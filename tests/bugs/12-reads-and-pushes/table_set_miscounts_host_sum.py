@@ -14,7 +14,7 @@ TRIES = 5
 
 def main(control):
     group = "off" if control else "numa0"
-    with paceline.local_cluster(mode="lockstep", stuck_timeout=600, silent_timeout=60) as job:
+    with paceline.local_cluster(mode="lockstep", stuck_timeout=600) as job:
         neighbours = [paceline.connect(job, name, host_group=group) for name in "abc"]
         last = paceline.connect(job, "d", host_group="off")
         seen = []

@@ -1,12 +1,12 @@
 """A barrier opens without a healthy rank that validates in paused(), after a second's silence.
 
 Two ranks in lockstep pause before one clock, and rank 0 validates for long. While rank 1 waits for
-it, rank 0 is frozen for about a second, and is declared dead. It then runs and beats again, still
-inside paused(). Rank 1 ends its epoch, and `idle_timeout` after that death its barrier opens,
+it, rank 0 is frozen through a change of coordinator, and is declared dead. It then beats again,
+still in paused(). Rank 1 ends its epoch, and `idle_timeout` after that death its barrier opens,
 though rank 0 is connected, does not hang and has not come. With --control rank 0 is not frozen.
 
 Kind: wrong answer
-Needs: an ordinary fault: a pause or a cut link of over `silent_timeout` (0.5 s)
+Needs: an ordinary fault: a pause of over `silent_timeout` with no connection to the coordinator
 Promise: docs/python.md (L55, L56): a barrier waits for "every connected worker that has named" it,
   and gives up only one that is silent for `idle_timeout`, or hangs. CHANGELOG.md, 0.9.0: "A barrier
   no longer opens without a rank".
@@ -15,6 +15,7 @@ Cause: Usher::Judge (coordinator/usher.cc) takes a dead worker to hang while its
   itself.
 """
 
+import os
 import signal
 import subprocess
 import sys
@@ -48,6 +49,9 @@ def main():
             need(rank_0.stdout.readline(), "rank 0 validates")
         if not CONTROL:
             rank_0.send_signal(signal.SIGSTOP)
+            for node in paceline.status(job)["nodes"]:
+                if node["role"] == "coordinator" and node["leader"]:
+                    os.kill(node["pid"], signal.SIGKILL)
             worker.begin().push().wait(120)
             rank_0.send_signal(signal.SIGCONT)
         try:

@@ -20,7 +20,7 @@ from verdict import CONTROL, conclude
 
 
 def main():
-    with paceline.local_cluster(1, replicas=1, mode="lockstep", silent_timeout=60) as job:
+    with paceline.local_cluster(1, replicas=1, mode="lockstep") as job:
         ranks = [paceline.connect(job, f"rank{i}") for i in range(2)]
         for rank in ranks:
             rank.dense("w", 1, optimizer=paceline.SGD(lr=1), reduce="mean")

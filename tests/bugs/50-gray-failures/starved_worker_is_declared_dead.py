@@ -1,6 +1,6 @@
 """A healthy worker gets no core amid a step, while another waits for it. SIGSTOP stands in for the
 overloaded machine. Silence looks like death, so that step is dropped. Its ticket must say so, and
-its next step must be saved. With --control the timeouts are raised, and both steps are saved.
+its next step must be saved. With --control it gets a core after 3 s, and both steps are saved.
 
 Promise: docs/promises.md (When the fleet goes on without a worker)
 """
@@ -30,8 +30,7 @@ worker.begin().push({"t": [10]}).wait()
 
 
 def main():
-    patience = {"silent_timeout": 60, "idle_timeout": 60} if verdict.CONTROL else {}
-    with paceline.local_cluster(1, replicas=1, mode="lockstep", **patience) as job:
+    with paceline.local_cluster(1, replicas=1, mode="lockstep") as job:
         other = paceline.connect(job)
         other.dense("t", 1)
         command = [sys.executable, "-c", STARVED, job]

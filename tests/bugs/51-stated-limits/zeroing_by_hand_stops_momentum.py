@@ -27,7 +27,7 @@ def train(worker, control):
 
 
 def main():
-    cluster = paceline.local_cluster(1, replicas=1, mode="lockstep", silent_timeout=60)
+    cluster = paceline.local_cluster(1, replicas=1, mode="lockstep")
     with cluster as job, paceline.connect(job) as worker:
         try:
             ours = train(worker, verdict.CONTROL)

@@ -14,7 +14,7 @@ from programs.script import Script
 
 # How often every worker comes to each place, at least.
 _VISITS = {"arguments": 1, "loop": 2, "batch": 3, "backward": 3, "step": 3, "end": 1}
-_DEFAULT_TIMEOUTS = "silent_timeout=0.5", "idle_timeout=10", "stuck_timeout=10"
+_DEFAULT_TIMEOUTS = "silent_timeout=1", "idle_timeout=10", "stuck_timeout=10"
 
 
 class WasRefused(Exception):

@@ -38,8 +38,9 @@ bool Companies::IsIdleTimeoutOver(Duration since) const {
 
 bool Companies::MayStillSpeak(const Client& client) const {
   const pb::Settings& settings = ledger_.state().settings();
-  const double patience = client.quit ? settings.silent_timeout() : settings.idle_timeout();
-  return ToSeconds(clients_.Silence(client)) < patience;
+  const Duration silence = clients_.Silence(client);
+  return client.quit ? !HasDied(settings, client.quit, silence)
+                     : ToSeconds(silence) < settings.idle_timeout();
 }
 
 std::optional<bool> Companies::IsConnected(Peer session, Time asked_at) const {

@@ -67,9 +67,9 @@ pb::Attendance::Presence Usher::Judge(const pb::WorkerRecord& record, const Clie
                      std::ranges::none_of(record.attendance().seats(), IsStaying) &&
                      clients_.hearing().now().listened - death->second.at > patience;
   const Duration silence = clients_.Silence(client);
+  const bool has_died = HasDied(ledger_.state().settings(), client.quit, silence);
   const bool is_given_up =
-      silence >= patience ||
-      WasKilledInAdapter(ledger_.state().settings(), client.beat.worker(), client.quit, silence);
+      silence >= patience || (has_died && SitsOnlyInAdapter(client.beat.worker()));
   if (hangs || (HasGone(record) && is_given_up)) {
     return pb::Attendance::GONE;
   }

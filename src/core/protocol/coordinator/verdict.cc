@@ -25,6 +25,9 @@ constexpr Duration kLeastWaitToPassOver = 500ms;
 // For a step that no loop would redo, and between the steps of a loop that skips no clock.
 constexpr Duration kLeastWaitToSurprise = 2s;
 constexpr int kRetryGrowth = 4;
+// A healthy worker on a busy machine stalls now and then, and a sick one again and again. So a
+// first lapse is borne this many times as long. See journal/judging-workers.md.
+constexpr int kFirstLapse = 2;
 
 // Only a new process needs time to start. One that rejoins has started already. The first step
 // lasts until it is ready, or the time that it took would count against its upload.
@@ -46,7 +49,6 @@ uint32_t LostRetries(const WorkerEvidence& it) {
 
 // What an overload or a full link adds to the silence that is borne.
 Duration Excuse(const WorkerEvidence& it) {
-  if (it.quit) return 0s;
   if (it.seen_sending) return it.allowance + timing::kLongestCrowding;
   const Duration grace = timing::GraceFor(it.round_trip);
   // Its own slices can keep its beats out of a full link a third time, which takes twice as long.
@@ -54,12 +56,23 @@ Duration Excuse(const WorkerEvidence& it) {
   return it.allowance + grace + (uploads ? 4 * timing::kRetransmission : 0s);
 }
 
-bool IsSilent(const WorkerEvidence& it) {
+WorkerVerdict JudgeSilence(const WorkerEvidence& it) {
   const pb::Settings& settings = it.state.settings();
-  const bool is_awaited =
-      it.waited || WasKilledInAdapter(settings, it.beat.worker(), it.quit, it.silence);
-  const double timeout = is_awaited ? settings.silent_timeout() : settings.idle_timeout();
-  return it.silence > ForFleet(FromSeconds(timeout), it.live_workers) + Excuse(it);
+  const Duration brief = ForFleet(FromSeconds(settings.silent_timeout()), it.live_workers);
+  const Duration patient = ForFleet(FromSeconds(settings.idle_timeout()), it.live_workers);
+  WorkerVerdict verdict;
+  Duration limit = patient + Excuse(it);
+  if (it.quit) {
+    limit = it.waited || SitsOnlyInAdapter(it.beat.worker()) ? brief / kFirstLapse : patient;
+  } else if (it.waited && it.lockstep && it.connected) {
+    limit = std::max(limit, brief + Excuse(it));  // To go on would change the result.
+  } else if (it.waited) {
+    limit = brief / kFirstLapse + Excuse(it);
+    verdict.lapses = it.silence > limit;
+    if (!it.has_lapsed) limit = std::max(limit, brief + it.allowance);
+  }
+  if (it.silence > limit) verdict.death = fmt::format("silent for {:.1f} s", ToSeconds(it.silence));
+  return verdict;
 }
 
 // Of a worker that has no step open, or has set it aside.
@@ -93,7 +106,7 @@ bool MayBePassedOver(const WorkerEvidence& it) {
       (beat.step_kind() == Beat::SKIPPABLE && !IsStarting(it) && it.waited > kLeastWaitToSurprise);
   return expendable && it.time_on_task - it.allowance >
                            std::max({kLeastWaitToPassOver, kCyclesToPassOver * it.cycle,
-                                     kOwnCyclesToPassOver * FromSeconds(beat.cycle_seconds())});
+                                     kOwnCyclesToPassOver * it.own_cycle});
 }
 
 // Of a worker that is heard, and that others have waited for.
@@ -105,9 +118,12 @@ WorkerVerdict JudgeWait(const WorkerEvidence& it) {
   }
   if (beat.activity() == Beat::PAUSED) return {};
   const bool in_step = beat.activity() == Beat::IN_STEP;
-  if (in_step && MayBePassedOver(it)) {
+  const bool lapses = in_step && MayBePassedOver(it);
+  if (lapses &&
+      (it.has_lapsed || it.time_on_task - it.allowance > kFirstLapse * kLeastWaitToPassOver)) {
     return {.death = fmt::format("its step had taken {:.1f} s, and others waited",
                                  ToSeconds(it.time_on_task)),
+            .lapses = true,
             .slow_items = beat.offered_items()};
   }
   // A long batch looks like one that hangs. So each try ends, and the next gets longer.
@@ -116,7 +132,7 @@ WorkerVerdict JudgeWait(const WorkerEvidence& it) {
   const double limit = std::max(ToSeconds(it.stuck_after) * std::pow(kRetryGrowth, retry),
                                 IsStarting(it) ? it.state.settings().start_timeout() : 0);
   const double waited = ToSeconds(it.waited.value_or(0s));
-  if (waited <= limit) return {};
+  if (waited <= limit) return {.lapses = lapses};
   return {
       .death = fmt::format("others waited {:.1f} s for {}", waited,
                            retries ? fmt::format("try {} of one batch", retry + 1) : "one step"),
@@ -126,21 +142,25 @@ WorkerVerdict JudgeWait(const WorkerEvidence& it) {
 
 }  // namespace
 
-bool WasKilledInAdapter(const pb::Settings& settings, const Beat& beat, bool quit,
-                        Duration silence) {
+bool HasDied(const pb::Settings& settings, bool quit, Duration silence) {
+  return quit && ToSeconds(silence) > settings.silent_timeout() / kFirstLapse;
+}
+
+bool SitsOnlyInAdapter(const Beat& beat) {
   const auto& seats = beat.attendance().seats();
-  return quit && !seats.empty() && std::ranges::all_of(seats, IsOfAdapter, &pb::Seat::barrier) &&
-         ToSeconds(silence) > settings.silent_timeout();
+  return !seats.empty() && std::ranges::all_of(seats, IsOfAdapter, &pb::Seat::barrier);
 }
 
 // The more it would cost to go on without a worker, the longer it gets.
 WorkerVerdict Judge(const WorkerEvidence& it) {
-  if (IsSilent(it)) return {fmt::format("silent for {:.1f} s", ToSeconds(it.silence))};
-  if (it.record.state() == pb::WorkerRecord::PARKED || !it.state.started()) return {};
+  WorkerVerdict of_silence = JudgeSilence(it);
+  const bool is_parked = it.record.state() == pb::WorkerRecord::PARKED;
+  if (!of_silence.death.empty() || is_parked || !it.state.started()) return of_silence;
   const bool idles = IsIdle(it);
   // It has nothing to lose, so it need not agree as one does that is parked.
   if (idles && it.record.awaited()) return {"it has paused or stopped, and others waited"};
   WorkerVerdict verdict = it.waited > 0s && !it.servers_at_fault ? JudgeWait(it) : WorkerVerdict();
+  verdict.lapses = verdict.lapses || of_silence.lapses;
   verdict.parks = idles;
   return verdict;
 }

@@ -25,11 +25,14 @@ struct WorkerEvidence {
   bool servers_at_fault = false;
 
   Duration silence{};
+  bool connected = true;
   bool quit = false;
   bool seen_sending = false;  // Others have just had its bytes.
 
   std::optional<Duration> waited;  // By the others, if they wait for it.
   Duration time_on_task{};
+  Duration own_cycle{};
+  bool has_lapsed = false;  // Of late, in an earlier step.
   uint32_t lost_retries = 0;
   bool others_go_on = false;  // Those who have pushed the lowest clock, though it has paused.
   bool others_close = false;  // They only want their last steps saved, after a stop.
@@ -38,7 +41,8 @@ struct WorkerEvidence {
 };
 
 struct WorkerVerdict {
-  std::string death;  // Why the next round should declare it dead.
+  std::string death;    // Why the next round should declare it dead.
+  bool lapses = false;  // It has stalled for long enough to die of it, had it lapsed before.
   bool parks = false;
   uint64_t slow_items = 0;  // Those of a step that took too long.
   uint32_t retry = 0;       // Which retry of a batch that death ends, if any.
@@ -46,10 +50,10 @@ struct WorkerVerdict {
 
 WorkerVerdict Judge(const WorkerEvidence& evidence);
 
-// A whole fleet would stand still for it at a barrier, so it is not given the idle timeout. The
-// adapter refuses one that comes back too late.
-bool WasKilledInAdapter(const pb::Settings& settings, const pb::WorkerBeat& beat, bool quit,
-                        Duration silence);
+// Whether its process has ended. A connection that was only reset is made again in less time.
+bool HasDied(const pb::Settings& settings, bool quit, Duration silence);
+// Nobody waits for such a worker at a barrier: the adapter refuses one that comes back too late.
+bool SitsOnlyInAdapter(const pb::WorkerBeat& beat);
 
 inline bool IsInTransit(const pb::ClientBeat& beat) {
   return beat.transferring() || beat.reading() || beat.worker().staging();

@@ -66,7 +66,7 @@ class WorkerWatch {
                  Hearing::Span passed);
   WorkerEvidence EvidenceOn(const Worker& worker, const Pushers& pushers) const;
   Duration StuckAfter() const;
-  void Sentence(Client& client, MemberId member, WorkerVerdict verdict);
+  void Sentence(Client& client, const WorkerEvidence& evidence);
   void KeepOut(bool fleet_is_working);
   std::string WhyKeptOut(const Client& client) const;
 

@@ -11,7 +11,7 @@ pb::Settings DefaultSettings() {
   pb::Settings settings;
   settings.set_min_workers(1);
   settings.set_window(4);
-  settings.set_silent_timeout(0.5);
+  settings.set_silent_timeout(1);
   settings.set_idle_timeout(10);
   settings.set_stuck_timeout(10);
   settings.set_start_timeout(120);
