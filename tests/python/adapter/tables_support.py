@@ -4,12 +4,15 @@ import contextlib
 import copy
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 import torch
 from torch import nn
 from torch.testing import assert_close
 
 import paceline.torch as pt
 
+DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
+needs_gpu = pytest.mark.skipif(DEVICE != "cuda", reason="it needs a GPU, and there is none")
 IDS = torch.tensor([0, 1, 1, 3])
 EDITS = {"run": "edits", "resume": False}  # For a script that reads and edits between its loops.
 

@@ -1,18 +1,18 @@
-"""The usual habits of training on a GPU. They are skipped where there is none."""
+"""Tables, buffers and followers on a GPU."""
 
 import copy
 from functools import partial
 
 import pytest
 import torch
-from tables_support import Table, assert_alike, backward, editing, in_threads, loop, sgd
+from tables_support import Table, assert_alike, backward, editing, in_threads, loop, needs_gpu, sgd
 from torch import nn
 from torch.testing import assert_close
 
 import paceline
 import paceline.torch as pt
 
-pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="there is no GPU")
+pytestmark = needs_gpu
 
 BATCHES = torch.randint(50, (6, 32, 4), generator=torch.Generator().manual_seed(0))
 
