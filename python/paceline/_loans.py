@@ -2,16 +2,15 @@
 
 import contextlib
 import ctypes
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
 from paceline import _native
 
 
 class _Loan:
-    def __init__(self, arrays: list[NDArray[np.float32]]) -> None:
+    def __init__(self, arrays: Sequence[object]) -> None:
         self.arrays = arrays
         self.handle = _native.Handle("loan_create")
         self.pushing = True  # Until then the library may not have borrowed yet.
@@ -32,7 +31,7 @@ ctypes.pythonapi.Py_IncRef(ctypes.py_object(_loans))
 
 
 @contextlib.contextmanager
-def lend(arrays: list[NDArray[np.float32]]) -> Iterator[ctypes.c_void_p]:
+def lend(arrays: Sequence[object]) -> Iterator[ctypes.c_void_p]:
     """Gives the loan for one push. If the push is accepted, the arrays become read-only."""
     loan = _Loan(arrays)
     _loans.add(loan)  # First, because Ctrl-C may raise just after the library has borrowed.
@@ -41,7 +40,8 @@ def lend(arrays: list[NDArray[np.float32]]) -> Iterator[ctypes.c_void_p]:
     finally:
         loan.pushing = False
     for array in arrays:
-        array.flags.writeable = False
+        if isinstance(array, np.ndarray):
+            array.flags.writeable = False
 
 
 def collect() -> None:

@@ -32,6 +32,7 @@ class Packed(NamedTuple):
     counts: Sequence[int] = ()  # Of keys. A dense table has none.
     keys: Keys = _NO_KEYS
     values: Sequence[Values] = ()  # One for each table.
+    is_lent: bool = False  # Nothing will change the values, so a push may send them as they lie.
 
     @classmethod
     def of(cls, tables: Sequence[str], keys: Sequence[NDArray[Any]]) -> "Packed":

@@ -188,15 +188,15 @@ class Request:
             fields[at::5] = column
         self._arrays, self._rows = arrays, array("Q", fields)
         self.arguments = self._rows.buffer_info()[0], len(tables)
-        self.is_packed = isinstance(arrays, Packed)
 
     def factors(self) -> "array[float]":
         values = self._arrays.values if isinstance(self._arrays, Packed) else ()
         return array("f", [it.factor for it in values])
 
-    def values(self) -> list[NDArray[np.float32]]:
+    def values(self) -> Sequence[object]:
         """With the caller's own arrays, where these are views of them, as of a memmap."""
-        assert not isinstance(self._arrays, Packed)
+        if isinstance(self._arrays, Packed):
+            return self._arrays.values
         arrays = [each.values for each in self._arrays if each.values is not None]
         return arrays + [
             each.given

@@ -241,6 +241,8 @@ uint32_t Worker::min_workers() const {
   return state_->driver.With([](const Session& session) { return session.view().min_workers(); });
 }
 
+uint32_t Worker::shards() const { return state_->driver.config().shards; }
+
 Position Worker::position() const {
   return state_->driver.With([](Session& session) {
     return Position{session.view().rolled_back_at(), session.membership().TrainedBelow()};

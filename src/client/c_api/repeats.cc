@@ -3,6 +3,7 @@
 
 #include "client/c_api/handles.h"
 #include "core/model/key_numbering.h"
+#include "core/model/routing.h"
 #include "core/model/vectorize.h"
 
 namespace pl = paceline;
@@ -45,15 +46,23 @@ bool IsWithin(const paceline_bags& bags, size_t sum_count) {
 
 }  // namespace
 
-paceline_result paceline_number_keys(const uint64_t* keys, size_t count, uint32_t* places,
-                                     uint64_t* distinct, size_t* distinct_count) {
+paceline_result paceline_number_keys(const char* table, uint32_t shards, const uint64_t* keys,
+                                     size_t count, uint32_t* places, uint64_t* distinct,
+                                     size_t* distinct_count) {
   return Guard([&] {
     if (count > pl::kFresh / 2) throw pl::InvalidArgument("a lookup takes at most 2^30 ids");
+    if (shards == 0) throw pl::InvalidArgument("a job has at least one shard");
     pl::KeyNumbering numbering(count / 3 + 1);  // It grows, and a small one fits the cache.
     numbering.Number({keys, count}, places);
-    for (uint32_t& place : std::span(places, count)) place &= ~pl::kFresh;
-    std::ranges::copy(numbering.keys(), distinct);
-    *distinct_count = numbering.keys().size();
+    const std::span<const uint64_t> found = numbering.keys();
+    const std::vector<uint32_t> order = pl::OrderByShard(pl::TableIdOf(table), found, shards);
+    std::vector<uint32_t> place_of_number(order.size());
+    for (uint32_t place = 0; place < order.size(); ++place) {
+      distinct[place] = found[order[place]];
+      place_of_number[order[place]] = place;
+    }
+    for (uint32_t& place : std::span(places, count)) place = place_of_number[place & ~pl::kFresh];
+    *distinct_count = found.size();
   });
 }
 

@@ -135,6 +135,7 @@ ReadPlan::ReadPlan(std::span<const TableKeys> tables, uint32_t shards) : queries
   for (const TableKeys& table : tables)
     CountStepBytes(*table.spec, table.keys.size(), "read", bytes);
   std::vector<Drafts> drafts(shards);
+  for (Drafts& own : drafts) own.reserve(tables.size());
   tables_.reserve(tables.size());
   for (const int turn : {0, 1, 2}) {
     for (size_t i = 0; i < tables.size(); ++i) {

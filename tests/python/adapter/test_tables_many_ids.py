@@ -1,17 +1,19 @@
 """A lookup of many ids reads and pushes each row once, and trains as in PyTorch."""
 
 import ctypes
+from functools import partial
 
 import numpy as np
 import pytest
 import torch
-from tables_support import assert_alike, loop, wrap
+from tables_support import DEVICE, assert_alike, loop, needs_gpu, wrap
 from torch import nn
 from torch.testing import assert_close
 
 import paceline
 import paceline.torch as pt
 from paceline import _native, _repeats
+from paceline.torch.tables.distinct import by_sorting
 
 IDS = torch.randint(50, (600, 10), generator=torch.Generator().manual_seed(0))
 FLAT, DIM = IDS.flatten(), 12
@@ -61,6 +63,54 @@ def test_embeddings(worker, options):
     assert_alike(worker, model, training(lambda it: it(IDS).mul_(2)))
 
 
+@pytest.mark.parametrize("number", [_repeats.by_hashing, partial(by_sorting, torch.device(DEVICE))])
+def test_distinct_keys_come_in_the_order_that_moves_no_row(worker, number):
+    random, ends = np.random.default_rng(0), [-(2**63), -1, 0, 1, 2**63 - 1]
+    tables = [random.choice(ends, 100), np.full(7, -1), random.integers(-50, 50, 40_000)]
+    found = number(worker._shards, list(zip("abc", tables, strict=True)))
+    for name, keys, (distinct, places) in zip("abc", tables, found, strict=True):
+        np.testing.assert_array_equal(np.sort(distinct), np.unique(keys))
+        np.testing.assert_array_equal(distinct[places.tolist()], keys)
+        assert worker.order(worker.sparse(name, 1), distinct).tolist() == [*range(len(distinct))]
+
+
+class Wide(nn.Module):
+    """Its ids, rows and tower are all large enough to cross through pinned memory."""
+
+    def __init__(self):
+        super().__init__()
+        self.rows = nn.ModuleList(nn.Embedding(it, 32, padding_idx=1) for it in (5, 3000, 9000))
+        self.bags, self.few = nn.EmbeddingBag(9000, 32), nn.Embedding(9000, 32)
+        self.top = nn.Sequential(nn.Linear(128, 1024), nn.Tanh(), nn.Linear(1024, 1))
+
+    def forward(self, ids):
+        rows = [it(ids[:, at] % it.num_embeddings) for at, it in enumerate(self.rows)]
+        return self.top(torch.cat([*rows, self.bags(ids[:, 3:]) + self.few(ids[:1, 0])], 1))
+
+
+@needs_gpu
+@pytest.mark.parametrize("prefetch", [False, True])
+def test_large_steps_on_a_gpu_that_lags_behind_the_host(worker, prefetch):
+    def script(model, optimizer):
+        is_ours = isinstance(optimizer, pt.Optimizer)
+        for ids in optimizer.steps(batches, prefetch=prefetch) if is_ours else batches:
+            optimizer.zero_grad()
+            torch.cuda._sleep(10**7)
+            loss = (model(ids) - 1).square().mean()
+            torch.cuda._sleep(10**7)
+            loss.backward()
+            optimizer.step()
+
+    def optimizer_of(model):
+        top, tables = model.top.parameters(), [*model.rows, model.bags, model.few]
+        groups = [{"params": top, "lr": 0.002}, {"params": [it.weight for it in tables]}]
+        return torch.optim.SGD(groups, 1)
+
+    torch.manual_seed(0)
+    batches = list(torch.randint(9000, (6, 8192, 8)).cuda())
+    assert_alike(worker, Wide().cuda(), script, optimizer_of)
+
+
 def test_only_distinct_rows_are_read_and_pushed(worker, monkeypatch):
     def spy(method):
         def call(step, rows, **options):
@@ -86,9 +136,9 @@ def test_ids_that_were_fetched_early_are_numbered_once(worker, monkeypatch):
             model(ids).sin().mean().backward()
             optimizer.step()
 
-    def spy(keys):
+    def spy(keys, *rest):
         numbered.append(keys[0])
-        return number(keys)
+        return number(keys, *rest)
 
     batches, numbered, number = [(IDS + it) % 50 for it in range(8)], [], _repeats._numbered
     monkeypatch.setattr(_repeats, "_numbered", spy)

@@ -59,8 +59,8 @@ class Dense:
         with plain(), outside_modes():
             for name in self.buffers.keys() & values.keys():
                 self._take_back(name)
-            for tensor, new in zip(self.tensors(values), values.values(), strict=True):
-                (tensor.data if quietly else tensor.detach()).copy_(new)
+            if tensors := [it.data if quietly else it.detach() for it in self.tensors(values)]:
+                torch._foreach_copy_(tensors, list(values.values()))
         torch.clear_autocast_cache()  # It would go on giving casts of the old values.
 
     def forget(self, names: Collection[str]) -> None:

@@ -2,7 +2,7 @@
 
 import ctypes
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -10,12 +10,17 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from paceline._packed import Values
+from paceline._packed import Packed, Values
 
 Floats = NDArray[np.float32]
 Kind = tuple[torch.device, torch.dtype]
 
-_HOST_FLOATS = torch.device("cpu"), torch.float32
+_HOST = torch.device("cpu")
+# Of bytes that cross to or from a GPU through pinned memory, which PyTorch keeps to use again.
+_PINNED = range(2**18, 2**28)
+_MOST_TO_JOIN = 2**20  # Values of a tensor that is compared with others, in a copy of them all.
+_NN: Any = torch._C._nn
+_flat, _unflat = _NN.flatten_dense_tensors, _NN.unflatten_dense_tensors
 _memcmp = ctypes.CDLL(None).memcmp
 _memcmp.argtypes = ctypes.c_void_p, ctypes.c_void_p, ctypes.c_size_t
 
@@ -25,10 +30,14 @@ def to_host(tensors: Sequence[Tensor]) -> list[Floats]:
     return arrays_on_host([it if it.dtype == torch.float32 else it.float() for it in tensors])
 
 
-def to_push(tensors: Sequence[Tensor], factors: Sequence[float]) -> list[Values]:
-    floats = on_host([it if it.dtype == torch.float32 else it.float() for it in tensors])
+def to_push(ids: Packed, tensors: Sequence[Tensor], factors: Sequence[float]) -> Packed:
+    """The library multiplies as it copies. But what comes from a device needs no further copy."""
+    floats = [it if it.dtype == torch.float32 else it.float() for it in tensors]
+    if is_lent := not all(it.is_cpu for it in floats):
+        floats, factors = on_host(list(map(Tensor.mul, floats, factors))), [1.0] * len(floats)
     pairs = zip(map(Tensor.contiguous, floats), factors, strict=True)
-    return [Values(it.data_ptr(), it.numel(), factor, it) for it, factor in pairs]
+    values = [Values(it.data_ptr(), it.numel(), factor, it) for it, factor in pairs]
+    return ids._replace(values=values, is_lent=is_lent)
 
 
 def copy_of(tensor: Tensor, may_share: bool = True) -> Tensor:
@@ -48,20 +57,18 @@ def arrays_on_host(tensors: Sequence[Tensor]) -> list[NDArray[Any]]:
 
 
 def on_host(tensors: Sequence[Tensor]) -> list[Tensor]:
-    results = list(tensors)
-    away = [(at, (it.device, it.dtype)) for at, it in enumerate(tensors) if not it.is_cpu]
-    for (_, dtype), places in _places_by_kind(away).items() if away else ():
-        _move_together(results, places, (torch.device("cpu"), dtype))
-    return results
+    away = {at: (_HOST, it.dtype) for at, it in enumerate(tensors) if not it.is_cpu}
+    return _moved(tensors, away) if away else list(tensors)
 
 
 def to_devices(tensors: Sequence[Tensor], kinds: Sequence[Kind]) -> list[Tensor]:
     """Takes float32 tensors on the host, and copies none that is wanted as it is."""
-    results = list(tensors)
-    others = ((at, kind) for at, kind in enumerate(kinds) if kind != _HOST_FLOATS)
-    for kind, places in _places_by_kind(others).items():
-        _move_together(results, places, kind)
-    return results
+    return _moved(tensors, {at: it for at, it in enumerate(kinds) if it != (_HOST, torch.float32)})
+
+
+def joined_on(device: torch.device, arrays: Sequence[NDArray[Any]]) -> Tensor:
+    parts = list(map(torch.from_numpy, arrays))
+    return _crossed(parts, device, parts[0].dtype)
 
 
 def typed_like(arrays: Sequence[Floats], models: Sequence[Tensor]) -> list[Tensor]:
@@ -85,19 +92,23 @@ def same(now: Tensor, before: Tensor) -> bool:
 def differing(now: Sequence[Tensor], before: Sequence[Tensor]) -> list[int]:
     """The places of the tensors whose values have changed. A cast or a move is no change."""
     places: list[int] = []
-    pending: dict[torch.device, dict[int, Tensor]] = defaultdict(dict)
+    away: dict[object, dict[int, tuple[Tensor, Tensor]]] = defaultdict(dict)
     for at, (new, old) in enumerate(zip(now, before, strict=True)):
         if new.dtype != old.dtype and new.is_floating_point() and old.is_floating_point():
             old = old.to(new.dtype)
         if new.shape != old.shape or new.dtype != old.dtype:
             places.append(at)
         elif not new.is_cpu:
-            pending[new.device][at] = unequal(new, moved_like(old, new)).any()
+            group = at if new.numel() > _MOST_TO_JOIN else (new.device, new.dtype)
+            away[group][at] = new.detach(), moved_like(old, new)
         elif not _have_same_bytes(new, old if old.is_cpu else old.cpu()):
             places.append(at)
-    for answers in pending.values():
-        changed = torch.stack(list(answers.values())).tolist()
-        places += (at for at, is_changed in zip(answers, changed, strict=True) if is_changed)
+    answers = [unequal(*map(_flat, zip(*it.values(), strict=True))).any() for it in away.values()]
+    for device in {it.device for it in answers}:
+        _sleep_until_done(device)
+    for has_change, pairs in zip(answers, away.values(), strict=True):
+        if has_change:
+            places += (at for at, pair in pairs.items() if unequal(*pair).any())
     return places
 
 
@@ -106,21 +117,39 @@ def unequal(one: Tensor, other: Tensor) -> Tensor:
     return (one != other) & ~(one.isnan() & other.isnan())
 
 
-def _move_together(tensors: list[Tensor], places: list[int], kind: Kind) -> None:
-    flat = torch.cat([tensors[at].reshape(-1) for at in places])
-    flat = flat.to(*kind, non_blocking=flat.is_cpu)
-    start = 0
-    for at in places:
-        # Through .data, autograd lets each part be changed in place without minding the others.
-        part = flat[start : start + tensors[at].numel()]
-        tensors[at], start = part.view(tensors[at].shape).data, start + len(part)
+def _moved(tensors: Sequence[Tensor], kinds: dict[int, Kind]) -> list[Tensor]:
+    """Those that `kinds` names. All that go the same way cross as one."""
+    results, ways = list(tensors), defaultdict(list)
+    for at, kind in kinds.items():
+        ways[tensors[at].device, kind].append(at)
+    for (_, kind), places in ways.items():
+        parts = [tensors[at] for at in places]
+        flat = _crossed(parts, *kind)
+        for at, part in zip(places, _unflat(flat, parts), strict=True):
+            # Through .data, autograd lets each part be changed in place without minding the others.
+            results[at] = (part if part.numel() else part.view(tensors[at].shape)).data
+    return results
 
 
-def _places_by_kind(kinds: Iterable[tuple[int, Kind]]) -> dict[Kind, list[int]]:
-    places = defaultdict(list)
-    for at, kind in kinds:
-        places[kind].append(at)
-    return places
+def _crossed(parts: Sequence[Tensor], device: torch.device, dtype: torch.dtype) -> Tensor:
+    first, size = parts[0], sum(map(Tensor.numel, parts))
+    if not (first.is_cuda or device.type == "cuda") or size * first.itemsize not in _PINNED:
+        flat: Tensor = _flat(parts)
+        return flat.to(device, dtype, non_blocking=first.is_cpu)
+    pinned = torch.empty(size, dtype=first.dtype, device=_HOST, pin_memory=True)
+    if first.is_cpu:
+        torch.cat([it.reshape(-1) for it in parts], out=pinned)
+        return pinned.to(device, non_blocking=True).to(dtype)
+    pinned.copy_(_flat(parts).detach(), non_blocking=True)
+    _sleep_until_done(first.device)
+    return pinned
+
+
+def _sleep_until_done(device: torch.device) -> None:
+    """PyTorch's own waits spin, on a core that the library's threads could use."""
+    if device.type == "cuda":
+        done = torch.cuda.Event(blocking=True)  # type: ignore[no-untyped-call]
+        torch.cuda.current_stream(device).record_event(done).synchronize()
 
 
 def _have_same_bytes(one: Tensor, other: Tensor) -> bool:

@@ -1,13 +1,18 @@
 """The rows of many ids, each of them once. Only those are read, moved to a device and pushed."""
 
 import ctypes
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor
 from torch.nn import functional
 
 from paceline import _native
+from paceline._packed import Keys
+from paceline._repeats import by_hashing
+from paceline.torch.tables.devices import arrays_on_host, joined_on
 from paceline.torch.tables.intercept import uncompiled
 
 
@@ -28,6 +33,22 @@ class Distinct(NamedTuple):
         is_plain = self.rows.is_cpu and self.rows.dtype == torch.float32
         is_ours = is_plain and self.requires_grad and torch.is_grad_enabled()
         return (_Summed.apply if is_ours else _summed)(*self, bounds)
+
+
+def by_sorting(
+    device: torch.device, shards: int, tables: Sequence[tuple[str, Keys]]
+) -> list[tuple[Keys, Tensor]]:
+    """As by_hashing, but the host sees only distinct keys. Ids fill 64 bits, so it sorts twice."""
+    names, keys = zip(*tables, strict=True)
+    sizes = [len(it) for it in keys]
+    ids, ranks = torch.unique(joined_on(device, keys), return_inverse=True)
+    firsts = torch.arange(len(sizes) + 1, device=device) * len(ids)
+    ranks += firsts[:-1].repeat_interleave(firsts.new_tensor(sizes), output_size=len(ranks))
+    pairs, places = ranks.unique(return_inverse=True)
+    distinct, starts = arrays_on_host([ids[pairs % len(ids)], torch.searchsorted(pairs, firsts)])
+    each = zip(names, np.split(distinct, starts[1:-1]), strict=True)
+    ordered, moves = zip(*by_hashing(shards, list(each)), strict=True)
+    return list(zip(ordered, joined_on(device, moves)[places].split_with_sizes(sizes), strict=True))
 
 
 def _summed(rows: Tensor, places: Tensor, bounds: Tensor | None) -> Tensor:

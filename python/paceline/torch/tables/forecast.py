@@ -52,7 +52,7 @@ class Recipe:
                 with suppress(LookupError, ValueError):
                     parts = [cut.apply(arrays[cut.source]) for cut in cuts]
                     expected.append(lookup.with_ids(Packed.of(lookup.ids.tables, parts)))
-        return [each for each in expected if each.is_in_range()]
+        return expected
 
 
 class Forecast:
@@ -69,7 +69,7 @@ class Forecast:
         """The lookups that a call with these arguments is expected to make."""
         self._inputs = inputs_in(arguments)
         self._made, self._ready, self._missed = [], {}, False
-        return self._recipe.lookups_for(self._inputs)
+        return [it for it in self._recipe.lookups_for(self._inputs) if it.is_in_range()]
 
     def hold(self, lookups: Sequence[Lookup], rows: Sequence[list[Found]]) -> None:
         for each in zip(lookups, rows, strict=True):

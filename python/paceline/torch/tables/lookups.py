@@ -1,8 +1,9 @@
 """Turns the rows that were read into tensors whose gradients go back to their tables."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from itertools import islice
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import partial
+from itertools import chain, compress, islice
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -11,18 +12,17 @@ from torch import Tensor
 
 from paceline._errors import InvalidArgument
 from paceline._packed import Packed
-from paceline._repeats import Numbered, without_repeats
+from paceline._repeats import Numbered, by_hashing, without_repeats
 from paceline.torch.tables.devices import (
     Floats,
-    Kind,
     arrays_on_host,
     copy_of,
     moved_like,
     to_devices,
 )
-from paceline.torch.tables.distinct import Distinct
+from paceline.torch.tables.distinct import Distinct, by_sorting
 from paceline.torch.tables.gradient import Part
-from paceline.torch.tables.intercept import plain, refuse_tracing, uncompiled
+from paceline.torch.tables.intercept import outside_modes, plain, refuse_tracing, uncompiled
 from paceline.torch.tables.pooling import Found
 from paceline.torch.tables.rows import Rows
 
@@ -56,10 +56,7 @@ class Lookup(NamedTuple):
             )
 
     def with_ids(self, ids: Packed) -> "Lookup":
-        return self if ids is self.ids else Lookup(self.weight, self.rows, ids, self.padding)
-
-    def numbered(self, is_early: bool = False) -> Numbered:
-        return without_repeats(self.ids, self.rows.dims, self.rows, is_early)
+        return Lookup(self.weight, self.rows, ids, self.padding)
 
     def run(self) -> list[Found]:
         """The rows of each table. It takes one read at most."""
@@ -87,49 +84,56 @@ def require_integers(dtype: torch.dtype) -> None:
 
 def keys_to_read(lookups: Sequence[Lookup]) -> Packed:
     """As read_rows would ask for them."""
-    return _joined([it.numbered(is_early=True) for it in lookups])
+    return _numbered(lookups, is_early=True).ids.merged() if lookups else Packed()
 
 
 def read_rows(lookups: Sequence[Lookup], read: Read) -> list[list[Found]]:
     """For each lookup, the rows of each of its tables. It calls `read` once."""
-    numbered = [it.numbered() for it in lookups]
-    lookups = [it.with_ids(new.ids) for it, new in zip(lookups, numbered, strict=True)]
-    found, matrices, used = read(_joined(numbered)), [], Counter[str]()
-    for lookup in lookups:
-        for table, count in zip(lookup.ids.tables, lookup.ids.counts, strict=True):
-            rows = found[table]
-            if count < len(rows):
-                used[table] += count
-                rows = rows[used[table] - count : used[table]]
-            matrices.append(torch.from_numpy(rows))
+    ids, places = _numbered(lookups)
+    found, matrices, used = read(ids.merged()), [], Counter[str]()
+    for table, count in zip(ids.tables, ids.counts, strict=True):
+        rows = found[table]
+        if count < len(rows):
+            used[table] += count
+            rows = rows[used[table] - count : used[table]]
+        matrices.append(torch.from_numpy(rows))
     with plain():
-        kinds: list[Kind] = []
+        kinds = []
         for lookup in lookups:
             kinds += [(lookup.weight.device, lookup.weight.dtype)] * len(lookup.ids.tables)
-        results: list[Any] = _tracked(lookups, _by_lookup(lookups, to_devices(matrices, kinds)))
-    for own, (_, places) in zip(results, numbered, strict=True):
-        for at, each in places.items():
-            own[at] = Distinct(own[at], moved_like(torch.from_numpy(each), own[at]))
-    return results
+        results: list[Any] = _tracked(lookups, ids, to_devices(matrices, kinds))
+    for at, each in places.items():
+        results[at] = Distinct(results[at], torch.as_tensor(each, device=kinds[at][0]))
+    return _by_lookup(lookups, results)
 
 
-def _joined(lookups: Sequence[Numbered]) -> Packed:
-    return Packed.join([each.ids for each in lookups]).merged()
+def _numbered(lookups: Sequence[Lookup], is_early: bool = False) -> Numbered:
+    weight, rows, *_ = lookups[0]
+    with plain():
+        number = partial(by_sorting, weight.device) if weight.is_cuda else by_hashing
+    shards = 1 if rows.source is None else rows.source.shards
+    dims = [it.rows.dims[table] for it in lookups for table in it.ids.tables]
+    ids = Packed.join([it.ids for it in lookups])
+    with outside_modes():
+        return without_repeats(ids, dims, partial(number, shards), rows, is_early)
 
 
-def _by_lookup(lookups: Sequence[Lookup], matrices: Sequence[Any]) -> list[list[Any]]:
+def _by_lookup(lookups: Sequence[Lookup], matrices: Iterable[Any]) -> list[list[Any]]:
     each = iter(matrices)
     return [list(islice(each, len(lookup.ids.tables))) for lookup in lookups]
 
 
-def _tracked(lookups: Sequence[Lookup], rows: list[list[Tensor]]) -> list[list[Tensor]]:
-    places = [at for at, it in enumerate(lookups) if rows[at] and it.is_trained()]
-    if places:
-        trained, matrices = [lookups[at] for at in places], [it for at in places for it in rows[at]]
-        results = _Track.apply(trained, matrices, *(it.weight for it in trained))
-        for at, own in zip(places, _by_lookup(trained, results), strict=True):
-            rows[at] = own
-    return rows
+def _tracked(lookups: Sequence[Lookup], ids: Packed, matrices: list[Tensor]) -> list[Tensor]:
+    is_trained = [it.is_trained() and bool(it.ids.tables) for it in lookups]
+    if trained := list(compress(lookups, is_trained)):
+        each = _by_lookup(lookups, range(len(matrices)))
+        places = list(chain.from_iterable(compress(each, is_trained)))
+        keys, own = ids.split(), [matrices[at] for at in places]
+        parts = [(ids.tables[at], keys[at]) for at in places]
+        results = _Track.apply(trained, parts, own, *(it.weight for it in trained))
+        for at, result in zip(places, results, strict=True):
+            matrices[at] = result
+    return matrices
 
 
 def _batch_of(lookup: Lookup) -> object:
@@ -141,8 +145,8 @@ class _Track(torch.autograd.Function):
     """One node for all the lookups of a read, since a node costs more than a small lookup."""
 
     @staticmethod
-    def forward(context: Any, lookups: list[Lookup], matrices: list[Tensor], *_: Tensor) -> Any:
-        context.lookups, context.batch = lookups, _batch_of(lookups[0])
+    def forward(context: Any, lookups: list[Lookup], keys: Any, matrices: Any, *_: Tensor) -> Any:
+        context.lookups, context.keys, context.batch = lookups, keys, _batch_of(lookups[0])
         context.set_materialize_grads(False)  # Rows that the loss did not use are not touched.
         return tuple(matrices)
 
@@ -156,18 +160,18 @@ class _Track(torch.autograd.Function):
                 "each batch, before step(), and keep no loss or rows for later"
             )
         is_compiled = not isinstance(context, torch.autograd.function.FunctionCtx)
-        for at, own in enumerate(_by_lookup(lookups, gradients)):
+        for at, own in enumerate(_by_lookup(lookups, zip(context.keys, gradients, strict=True))):
             if lookups[at].is_frozen():
                 continue
             # backward(inputs=...) may ask for only some of the weights.
             if is_compiled or torch._C._will_engine_execute_node(context.next_functions[at][0]):
                 lookups[at].rows.gradient += _parts(lookups[at], own)
-        return (None,) * (2 + len(lookups))
+        return (None,) * (3 + len(lookups))
 
 
-def _parts(lookup: Lookup, gradients: Sequence[Tensor | None]) -> Iterator[Part]:
+def _parts(lookup: Lookup, gradients: Sequence[tuple[Any, Tensor | None]]) -> Iterator[Part]:
     """Copies, since autograd may hand the same memory to a parameter's .grad."""
-    for table, keys, values in zip(lookup.ids.tables, lookup.ids.split(), gradients, strict=True):
+    for (table, keys), values in gradients:
         if values is None:
             continue
         if lookup.padding is None:

@@ -47,6 +47,7 @@ class Source(Protocol):
     """A running job."""
 
     batch: object | None  # Stands for the batch in hand, if there is one.
+    shards: int  # It only makes reads and pushes quicker.
 
     @property
     def is_in_step(self) -> bool: ...
