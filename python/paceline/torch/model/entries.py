@@ -12,9 +12,9 @@ from torch import Tensor
 from paceline._conditions import Atom
 from paceline._errors import InvalidArgument
 from paceline._kept import Kept, Reader
+from paceline._stored_model import TABLE, Shape
 from paceline.torch.model.encoding import decode, encode, require_readable
 from paceline.torch.model.slots import Entry, Slot
-from paceline.torch.model.stored import TABLE, Shape
 from paceline.torch.tables.devices import differing
 
 # Up to release 0.7.0 steps changed entries, and a record could name the one that had the value.

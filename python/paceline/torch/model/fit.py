@@ -5,11 +5,11 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from paceline._errors import InvalidArgument
+from paceline._stored_model import Shape, Stored, size_of
 from paceline.torch.model.encoding import decode
 from paceline.torch.model.entries import values_of
 from paceline.torch.model.inventory import Inventory
 from paceline.torch.model.slots import Slot
-from paceline.torch.model.stored import Shape, Stored, size_of
 
 
 class Skipped(NamedTuple):

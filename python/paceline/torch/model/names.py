@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from paceline._errors import InvalidArgument
-from paceline.torch.model.stored import Description
+from paceline._stored_model import Description
 from paceline.torch.tables.convert import plain_name
 
 

@@ -7,9 +7,9 @@ from torch import nn
 import paceline
 from paceline._errors import InvalidArgument
 from paceline._kept import Kept, Reader
+from paceline._stored_model import DESCRIPTION, TABLE, Description, Stored
 from paceline.torch.model.fit import Misfit, compare, leave_out
 from paceline.torch.model.inventory import take_inventory
-from paceline.torch.model.stored import DESCRIPTION, TABLE, Description, Stored
 from paceline.torch.state.start import require_started
 from paceline.torch.tables.convert import convert_meta, leave_norm_to_servers
 

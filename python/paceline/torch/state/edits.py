@@ -7,9 +7,9 @@ from typing import NamedTuple
 
 from paceline._conditions import Atom, Condition, joined
 from paceline._errors import InvalidArgument
+from paceline._pin import Pin
 from paceline._records import ASSIGNMENTS, LAST_EDIT, Records, new_mark
 from paceline.torch.model.mirror import Mirror
-from paceline.torch.model.pin import Pin
 from paceline.torch.state.runs import Run
 
 

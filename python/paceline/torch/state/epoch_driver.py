@@ -7,8 +7,8 @@ from functools import partial
 from typing import Any
 
 from paceline._errors import Error, InvalidArgument
+from paceline._pin import Pin
 from paceline._records import Records
-from paceline.torch.model.pin import Pin
 from paceline.torch.state import upgrade
 from paceline.torch.state.edits import Edits, StagedEdits
 from paceline.torch.state.epoch_loop import Terms, Turns, patiently

@@ -6,8 +6,8 @@ from contextlib import contextmanager
 from enum import Enum, auto
 
 from paceline._errors import Error
+from paceline._pin import Pin
 from paceline.torch.model.mirror import Mirror
-from paceline.torch.model.pin import Pin
 
 
 class _State(Enum):
