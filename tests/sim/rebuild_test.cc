@@ -71,6 +71,20 @@ TEST_F(Rebuild, TakesOneImageThoughItsSourceIsSlowToSendTheLaterRounds) {
   Observe();
 }
 
+TEST_F(Rebuild, IsSparedALongReplayBySnapshotsThoughTheLogIsShort) {
+  plan_.limits.max_replay_work = 200'000;
+  Start(3);
+  const auto snapshots = [&] { return world_.counted("snapshot written"); };
+  Await("snapshots", [&] { return snapshots() >= 3 * plan_.replicas; });
+  EXPECT_LT(snapshots(), version());
+  ReplicaProcess& backup = job_->Backup(0, 1);
+  backup.Kill();
+  backup.Start();
+  AwaitCatchingUp(backup);
+  EXPECT_EQ(world_.counted("snapshot loaded"), 1);
+  Observe();
+}
+
 // A large shard's old tables make room for the image, so only its disk has them then.
 TEST_F(Rebuild, StartsAgainFromItsDiskIfTheImageBreaksOff) {
   plan_.capacity_bytes = 1 << 20;

@@ -104,6 +104,10 @@ class StoredTable : public TableReader {
   virtual uint64_t Apply(std::span<const Section> delta, const TableUpdate& update,
                          const Parallel& parallel) = 0;
   virtual uint64_t Assign(const Section& section, int64_t clock) = 0;
+  // A quicker Assign for a new table's image. False if it does not take such a section. Rows that
+  // it has taken cannot be read or changed until EndLoading.
+  virtual bool LoadRows(const Section& /*section*/) { return false; }
+  virtual void EndLoading(const Parallel& /*parallel*/) {}
 
   // Takes a spec that differs only in its optimizer. Unless the state is reset, the two must share
   // it. The weights and their average stay.

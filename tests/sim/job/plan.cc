@@ -48,6 +48,7 @@ Plan RandomPlan(Random& random) {
 
   // Tiny limits make snapshots, skipped rounds and image transfers common.
   plan.limits.min_log_bytes = random.OneOf<size_t>({1, 40000, 1 << 20});
+  plan.limits.max_replay_work = 16 * plan.limits.min_log_bytes;
   plan.limits.min_recent_bytes = random.OneOf<size_t>({1, 2000, 1 << 20});
   plan.limits.max_recent_bytes = plan.limits.min_recent_bytes;
   plan.limits.max_backlog_bytes = random.OneOf<size_t>({600, 10000, 1 << 20});

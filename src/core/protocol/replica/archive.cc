@@ -210,10 +210,16 @@ void Archive::SnapshotIfDue(const pb::Capacity& capacity) {
     is_tight_ = room / 4 <= kept_bytes_ + LargestRecord();
   }
   // Replicas log the same bytes, so each has its own limit, or all would write at once.
-  const size_t staggered = limit + limit / 16 * (HashOf(config_.node.name()) % 8);
+  const auto staggered = [this](uint64_t most) {
+    return most + most / 16 * (HashOf(config_.node.name()) % 8);
+  };
+  const uint64_t work = served_.summary().row_work - work_at_snapshot_;
+  const bool replays_slowly =
+      config_.can_restart_from_disk &&
+      work >= staggered(std::max<uint64_t>(config_.max_replay_work, 2 * tables));
   if (covered_ && LacksRoom(capacity)) DropCovered();
   if (snapshotting_ || RivalsFillLog(capacity)) return;
-  if (logged >= staggered || LacksRoom(capacity)) Snapshot([] {});
+  if (logged >= staggered(limit) || replays_slowly || LacksRoom(capacity)) Snapshot([] {});
 }
 
 // A snapshot would then neither fit nor free them. The next round or commit will.
@@ -256,6 +262,7 @@ void Archive::Snapshot(Done done) {
     const Version version = image.version;
     const size_t bytes = served_.summary().image_bytes();
     snapshot_bytes_ = std::max(snapshot_bytes_, bytes);
+    work_at_snapshot_ = served_.summary().row_work;
     WriteSnapshot(
         is_tight_, [image = std::move(image)] { return image.pieces; },
         [this, version, bytes, done] {
@@ -276,6 +283,7 @@ void Archive::Install(std::shared_ptr<const ImageLoader> image, Done done) {
         snapshot_bytes_ = bytes;
         done();
         logged_at_drop_ = logged_at_snapshot_ = logged_bytes_;
+        work_at_snapshot_ = served_.summary().row_work;
         DropLogThrough(version);
       });
 }

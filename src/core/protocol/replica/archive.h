@@ -123,6 +123,7 @@ class Archive {
   size_t queued_bytes_ = 0;
   size_t logged_bytes_ = 0;
   size_t logged_at_snapshot_ = 0;
+  uint64_t work_at_snapshot_ = 0;
   bool snapshotting_ = false;
 };
 

@@ -82,7 +82,11 @@ void Rebuilder::Continue() {
   }
   attempt_->loading = true;
   host_.Run(
-      Lane::kSnapshot, [loader, piece = *std::move(piece)] { loader->Add(piece); },
+      Lane::kSnapshot,
+      [loader, piece = *std::move(piece), is_last = download.done()] {
+        loader->Add(piece);
+        if (is_last) loader->Finish();
+      },
       [this] {
         attempt_.value().loading = false;
         Continue();

@@ -71,6 +71,9 @@ struct ReplicaConfig {
   // A snapshot is due once the log passes this, and several times the shard's size, if the disk
   // allows.
   size_t min_log_bytes = size_t{64} << 20;
+  // It is also due once replaying the log's rows would take this much Shard::row_work, which is
+  // about 12 s, and longer than loading the tables. See journal/large-shards.md.
+  uint64_t max_replay_work = uint64_t{30} << 30;
   // Applied rounds kept in memory in any case: the shard's size, within these limits. A peer that
   // lags gets more. MemoryAccount holds all of these within the replica's memory.
   size_t min_recent_bytes = size_t{4} << 20;

@@ -33,6 +33,8 @@ class ImageLoader {
  public:
   explicit ImageLoader(const ReplicaConfig& config);
   void Add(const Payload& piece);
+  // Call after the last piece. It takes seconds for a large shard.
+  void Finish() { shard_->EndLoading(); }
 
   const pb::LedgerState& ledger() const { return ledger_; }
   const std::shared_ptr<Shard>& shard() const { return shard_; }
@@ -57,6 +59,7 @@ class ServedShard {
     size_t held_bytes = 0;  // Of those pieces.
     size_t pinned_bytes = 0;
     uint64_t evicted_rows = 0;
+    uint64_t row_work = 0;  // Of all rounds that this process has applied. See Shard::row_work.
 
     size_t image_bytes() const { return bytes + held_bytes; }
   };
@@ -146,6 +149,7 @@ class ServedShard {
   std::shared_ptr<Shard> shard_;
   Clocks clocks_;
   Chores chores_;
+  uint64_t row_work_ = 0;
   std::vector<std::weak_ptr<LentImage>> lent_;  // Oldest first.
 };
 
