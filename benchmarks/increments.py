@@ -1,6 +1,6 @@
 """What an increment and a shared checkpoint cost, after a small part of a large model has changed.
 
-python benchmarks/increments.py [--rows 19000000] [--changed 0.05]
+python benchmarks/increments.py [--rows 19000000] [--changed 0.05] [--dim 32] [--shards 8]
 
 At the default size it needs about 10 GB of memory, and as much under TMPDIR.
 """
@@ -17,7 +17,7 @@ import numpy as np
 
 import paceline
 
-DIM, PIECE = 32, 200_000
+STEP_VALUES = 2_000_000
 PROGRAM = Path(sys.executable).with_name("paceline")
 
 
@@ -43,26 +43,33 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rows", type=int, default=19_000_000)
     parser.add_argument("--changed", type=float, default=0.05)
+    parser.add_argument("--dim", type=int, default=32)
+    parser.add_argument("--shards", type=int, default=8)
+    parser.add_argument("--exports-only", action="store_true")
     options = parser.parse_args()
+    dim = options.dim
     random = np.random.default_rng(0)
     with (
-        paceline.local_cluster(8, replicas=1) as job,
+        paceline.local_cluster(options.shards, replicas=1) as job,
         paceline.connect(job) as worker,
         tempfile.TemporaryDirectory() as scratch,
     ):
         folder = Path(scratch)
-        worker.sparse("ads", DIM, optimizer=paceline.RowWiseAdagrad(), init=paceline.Normal(0.01))
+        worker.sparse("ads", dim, optimizer=paceline.RowWiseAdagrad(), init=paceline.Normal(0.01))
 
         def train(count: int) -> None:
-            keys = random.permutation(options.rows)[:count]
-            for some in np.array_split(keys, count // PIECE + 1):
-                worker.begin().push({"ads": (some, np.ones((len(some), DIM), np.float32))}).wait()
+            keys = random.choice(options.rows, count, replace=False)
+            for some in np.array_split(keys, count * dim // STEP_VALUES + 1):
+                worker.begin().push({"ads": (some, np.ones((len(some), dim), np.float32))}).wait()
 
         train(options.rows)
         measure("full export", job, folder, "export", "base")
-        measure("first checkpoint", job, folder, "checkpoint", "series", "--keep=2")
+        if not options.exports_only:
+            measure("first checkpoint", job, folder, "checkpoint", "series", "--keep=2")
         train(int(options.rows * options.changed))
         measure("increment", job, folder, "export", "increment", "--since=base")
+        if options.exports_only:
+            return
         measure("next checkpoint", job, folder, "checkpoint", "series", "--keep=2")
         start = time.monotonic()
         paceline.load_export(folder / "base", folder / "increment")

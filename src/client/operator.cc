@@ -104,9 +104,9 @@ std::map<std::string, pb::Status> Operator::Survey(const std::vector<pb::Node>& 
 }
 
 Message Operator::FetchPiece(const pb::Node& replica, const pb::ImageRequest& request,
-                             Timeout timeout) {
+                             Timeout timeout, Payload query) {
   const Peer peer = PeerOfNode(replica.name());
-  Message message;
+  Message message{.payload = std::move(query)};
   *message.envelope.mutable_image_request() = request;
   const auto enough = [&](const Driver::Replies& replies) {
     const auto reply = replies.find(peer);

@@ -40,7 +40,8 @@ class Operator {
                                            const pb::StatusRequest& question = {});
 
   // Asks one replica for a piece of an image, again after a loss. The reply holds an `image_piece`.
-  Message FetchPiece(const pb::Node& replica, const pb::ImageRequest& request, Timeout timeout);
+  Message FetchPiece(const pb::Node& replica, const pb::ImageRequest& request, Timeout timeout,
+                     Payload query = {});
   // Sends once, and waits for no reply.
   void Send(const pb::Node& node, Message message);
 

@@ -11,6 +11,7 @@ namespace paceline {
 namespace {
 
 constexpr uint32_t kMostWriters = 4;
+constexpr int kMixedFetchesPerComplaint = 8;
 // For each answer. It is longer than any failover, since giving up wastes what has been fetched.
 constexpr Duration kPatience = 30s;
 
@@ -74,7 +75,8 @@ std::optional<Catalog> Tracker::CatalogAt(Version version, LearningRates& rates)
 std::optional<Model> Tracker::Advance(Version needed, Duration max_age) {
   pb::PinRequest request;
   request.set_follower(true);
-  request.set_at_least(needed);
+  request.set_at_least(std::max(needed, newest_rows_));
+  if (newest_rows_ > published_) max_age = {};
   request.set_max_age_millis(
       std::chrono::duration_cast<std::chrono::milliseconds>(max_age).count());
   if (held_) request.set_base(held_->hold);
@@ -82,10 +84,10 @@ std::optional<Model> Tracker::Advance(Version needed, Duration max_age) {
   const Version version = snapshot->version;
   LearningRates rates;
   std::optional<Catalog> catalog = CatalogAt(version, rates);
-  if (!catalog || version <= published_) return std::nullopt;
+  // An older version's changes would not overwrite all the rows that an unpublished fetch has left.
+  if (!catalog || version <= published_ || version < newest_rows_) return std::nullopt;
   if (copy_->averaged()) RequireAverage(*catalog);
-  // A fetch that was cut short has left rows that an older version's changes would not overwrite.
-  if (std::exchange(begun_, version) > version) held_tables_.clear();
+  newest_rows_ = version;
   ServedClocks clocks;
   try {
     clocks = Fetch(*catalog, snapshot->base_version, version);
@@ -93,13 +95,20 @@ std::optional<Model> Tracker::Advance(Version needed, Duration max_age) {
     held_ = nullptr;
     throw;
   }
-  published_ = version;
   held_tables_.clear();
   for (const auto& [id, spec] : *catalog) held_tables_.insert(id);
   snapshot->base_after = 0;
   spent_ = std::exchange(held_, std::move(snapshot));
   if (spent_) spent_->base_after = held_->hold;
   first_rest_due_ = !spent_;
+  if (newest_rows_ > version) {
+    if (++mixed_fetches_ % kMixedFetchesPerComplaint != 0) return std::nullopt;
+    throw SnapshotLost(
+        "each snapshot is lost while it is fetched, since the servers lack the memory for the rows "
+        "that change meanwhile. Raise their memory_mb");
+  }
+  mixed_fetches_ = 0;
+  published_ = version;
   return copy_->Publish(version, clocks, *std::move(catalog), std::move(rates));
 }
 
@@ -112,6 +121,7 @@ void Tracker::Tidy() {
 ServedClocks Tracker::Fetch(const Catalog& catalog, Version since, Version version) {
   pb::ListQuery query;
   query.set_since(since);
+  query.set_catches_up(true);
   query.set_averaged(copy_->averaged());
   for (const auto& [id, spec] : catalog) {
     pb::ListQuery::Table& table = *query.add_tables();
@@ -121,6 +131,11 @@ ServedClocks Tracker::Fetch(const Catalog& catalog, Version since, Version versi
   RowListing listing(observer_->driver, std::move(query), version);
   while (!listing.done()) {
     const std::vector<std::optional<ListedRows>> pages = listing.Next(DeadlineAfter(kPatience));
+    for (const std::optional<ListedRows>& listed : pages) {
+      if (!listed) continue;
+      newest_rows_ = std::max(newest_rows_, listed->page.changed_through());
+      for (const TableId table : listed->page.begun()) held_tables_.erase(table);
+    }
     writers_.ForEach(pages.size(), [&](size_t shard) {
       const std::optional<ListedRows>& listed = pages[shard];
       if (!listed) return;

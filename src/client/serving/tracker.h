@@ -11,7 +11,9 @@
 namespace paceline {
 
 // Takes a local copy from one snapshot of a job to the next. It keeps the last one open, since that
-// is how the replicas know what has changed. One thread at a time may use it.
+// is how the replicas know what has changed. If they must give one up during a fetch, they send
+// newer rows instead, and the copy is published only once a later fetch has put those right. One
+// thread at a time may use it.
 class Tracker {
  public:
   // No `tables` means all.
@@ -47,7 +49,8 @@ class Tracker {
   std::shared_ptr<Snapshot::State> spent_;
   std::set<TableId> held_tables_;
   Version published_ = 0;
-  Version begun_ = 0;            // Of the last fetch.
+  Version newest_rows_ = 0;      // No row that has been fetched is of a later version.
+  int mixed_fetches_ = 0;        // Since the last that could be published.
   bool first_rest_due_ = false;  // No spent snapshot is there to say it.
 };
 

@@ -150,8 +150,8 @@ void AveragedDenseTable::PlanAnswer(const Section& query, Drafts& answer) const 
 }
 
 // A DenseTable's last pieces are its pages, plane by plane.
-CopiedBytes AveragedDenseTable::Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const {
-  CopiedBytes copied = DenseTable::Freeze(clock, pieces);
+FrozenTable AveragedDenseTable::Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const {
+  FrozenTable frozen = DenseTable::Freeze(clock, pieces);
   const size_t first = pieces.size() - lags_.size() * (1 + StatePlanes(spec()));
   for (size_t page = 0; page < lags_.size(); ++page) {
     pieces[first + page] = [weights = std::move(pieces[first + page]), lags = lags_[page]] {
@@ -159,7 +159,7 @@ CopiedBytes AveragedDenseTable::Freeze(int64_t clock, std::vector<PieceMaker>& p
       return PairUp(DecodeSlice(piece).front(), lags);
     };
   }
-  return copied;
+  return frozen;
 }
 
 std::unique_ptr<PinnedTable> AveragedDenseTable::Pin() const {

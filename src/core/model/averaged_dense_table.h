@@ -16,7 +16,7 @@ class AveragedDenseTable final : public DenseTable {
                  const Parallel& parallel) override;
   uint64_t Assign(const Section& section, int64_t clock) override;
   void PlanAnswer(const Section& query, Drafts& answer) const override;
-  CopiedBytes Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const override;
+  FrozenTable Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const override;
   std::unique_ptr<PinnedTable> Pin() const override;
   size_t bytes() const override { return DenseTable::bytes() + lag_bytes_; }
 

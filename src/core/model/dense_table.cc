@@ -212,7 +212,7 @@ void DenseTable::AnswerFrom(const std::vector<Page>& weights, const Section& que
   }
 }
 
-CopiedBytes DenseTable::Freeze(int64_t /*clock*/, std::vector<PieceMaker>& pieces) const {
+FrozenTable DenseTable::Freeze(int64_t /*clock*/, std::vector<PieceMaker>& pieces) const {
   if (shampoo_) shampoo_->Freeze(pieces);
   const size_t planes = planes_.size();
   for (uint32_t plane = 0; plane < planes; ++plane) {
@@ -223,7 +223,7 @@ CopiedBytes DenseTable::Freeze(int64_t /*clock*/, std::vector<PieceMaker>& piece
       });
     }
   }
-  return [all = bytes()] { return all; };
+  return {[all = bytes()] { return all; }};
 }
 
 }  // namespace paceline

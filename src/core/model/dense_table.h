@@ -21,7 +21,7 @@ class DenseTable : public StoredTable {
   void ChangeOptimizer(const pb::TableSpec& spec, bool resets_state,
                        const Parallel& parallel) override;
   void PlanAnswer(const Section& query, Drafts& answer) const override;
-  CopiedBytes Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const override;
+  FrozenTable Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const override;
   std::unique_ptr<PinnedTable> Pin() const override;
   std::unique_ptr<StoredTable> CopyFor(std::span<const uint64_t> keys,
                                        int64_t clock) const override;

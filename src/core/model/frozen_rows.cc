@@ -1,6 +1,7 @@
 #include "core/model/frozen_rows.h"
 
 #include <algorithm>
+#include <mutex>
 
 #include "core/model/key_numbering.h"
 #include "core/model/slice_format.h"
@@ -14,6 +15,10 @@ constexpr size_t kCopiesPerTask = 1024;
 
 size_t RowBytes(const RowPages& rows) { return sizeof(uint64_t) + rows.width() * sizeof(float); }
 
+FrozenRows::Entry EntryAt(const RowPages& rows, Slot slot) {
+  return {rows.Key(slot), rows.Row(slot), rows.has_chapters() ? rows.ChapterAt(slot) : Chapter{0}};
+}
+
 }  // namespace
 
 FrozenRows::FrozenRows(RowPages live)
@@ -21,7 +26,9 @@ FrozenRows::FrozenRows(RowPages live)
       batch_rows_(std::max<size_t>((kPartBytes - kRowPageBytes) / RowBytes(live_), 1)),
       copies_(live_.width()),
       copied_(live_.size()),
-      copies_by_batch_((live_.size() + batch_rows_ - 1) / batch_rows_) {}
+      copies_by_batch_((live_.size() + batch_rows_ - 1) / batch_rows_) {
+  if (live_.has_chapters()) copies_.MapChapters({});
+}
 
 void FrozenRows::Preserve(std::span<const Slot> slots, const Parallel& parallel) {
   const std::scoped_lock lock(mutex_);
@@ -49,12 +56,12 @@ void FrozenRows::Visit(size_t batch,
                        const std::function<void(std::span<const Entry>)>& visit) const {
   const size_t first = batch * batch_rows_;
   std::vector<Entry> entries(std::min(batch_rows_, live_.size() - first));
-  const std::scoped_lock lock(mutex_);
+  const std::shared_lock lock(mutex_);
   for (Slot slot = first; slot < first + entries.size(); ++slot) {
-    if (!copied_[slot]) entries[slot - first] = {live_.Key(slot), live_.Row(slot)};
+    if (!copied_[slot]) entries[slot - first] = EntryAt(live_, slot);
   }
   for (const auto [source, target] : copies_by_batch_[batch]) {
-    entries[source - first] = {copies_.Key(target), copies_.Row(target)};
+    entries[source - first] = EntryAt(copies_, target);
   }
   visit(entries);
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <functional>
-#include <mutex>
+#include <shared_mutex>
 #include <span>
 #include <vector>
 
@@ -18,6 +18,7 @@ class FrozenRows {
   struct Entry {
     uint64_t key;
     const float* row;
+    Chapter chapter;  // 0 if rows have none.
   };
 
   explicit FrozenRows(RowPages live);
@@ -40,7 +41,7 @@ class FrozenRows {
   const RowPages live_;
   const size_t batch_rows_;
 
-  mutable std::mutex mutex_;
+  mutable std::shared_mutex mutex_;
   RowPages copies_;
   std::vector<bool> copied_;
   std::vector<std::vector<Copy>> copies_by_batch_;

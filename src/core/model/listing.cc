@@ -42,6 +42,8 @@ Payload EncodeListedRows(const ListedRows& rows) {
   return answer;
 }
 
+bool IsListedRows(const Payload& piece) { return HasMagic(piece); }
+
 ListedRows DecodeListedRows(const Payload& answer) {
   return {Decode<pb::ListPage>(answer), {answer.begin() + 1, answer.end()}};
 }

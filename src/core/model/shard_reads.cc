@@ -23,6 +23,11 @@ const TableReader& ReaderOf(const PinnedShard* pin, const StoredTable& table) {
   return changed != nullptr ? *changed : table;
 }
 
+[[noreturn]] void RefuseWithout(uint64_t version) {
+  throw SnapshotLost(fmt::format(
+      "the snapshot of version {} is lost: the replicas have dropped it to save memory", version));
+}
+
 }  // namespace
 
 const StoredTable* Shard::FindPinned(const PinnedShard& pin, TableId table) const {
@@ -86,37 +91,73 @@ Payload Shard::Read(const Payload& query, std::optional<uint64_t> version) const
   return answer;
 }
 
-// What has changed since a version is just what its pin has had to preserve.
+bool Shard::IsAsPinned(const PinnedShard& pin, TableId table) const {
+  const auto found = tables_.find(table);
+  return found != tables_.end() &&
+         std::max(found->second.declared_after, found->second.altered_after) < pin.tables();
+}
+
+const PinnedShard& Shard::PinOrRemains(uint64_t version) const {
+  return (IsPinned(version) ? pins_ : given_up_).at(version);
+}
+
+// What has changed since a version is just what its pin has had to preserve. Without that pin, a
+// large table's history has it, and a little more.
+std::optional<PinnedTable::Listing> Shard::PlanListing(const pb::ListQuery& query, uint64_t version,
+                                                       const pb::ListQuery::Table& asked) const {
+  const PinnedShard& pin = PinOrRemains(version);
+  if (!IsPinned(version) && !IsAsPinned(pin, asked.id())) RefuseWithout(version);
+  const StoredTable& table = TableFor(&pin, asked.id());
+  PinnedTable::Listing listing = {
+      .clock = pin.clock(), .keys_only = query.keys_only(), .averaged = query.averaged()};
+  // Another replica may have begun it, and decided otherwise than this one would.
+  const bool is_begun = query.from().position() != 0 &&
+                        &asked == &query.tables(static_cast<int>(query.from().table()));
+  if (asked.whole() || query.since() == 0 || (is_begun && query.from().whole())) return listing;
+
+  const PinnedShard& since = PinOrRemains(query.since());
+  if (!IsPinned(version) || !IsPinned(query.since())) {
+    if (IsAsPinned(since, asked.id()) && table.RecallsChangesSince(query.since())) {
+      listing.since_marked = query.since();
+    } else if (is_begun) {
+      RefuseWithout(query.since());
+    }
+    return listing;
+  }
+  if (FindPinned(since, asked.id()) != &table ||
+      ReaderOf(&since, table).expiry_changes() != ReaderOf(&pin, table).expiry_changes()) {
+    return listing;
+  }
+  const std::optional<size_t> changes = pin.ChangesSince(query.since(), asked.id());
+  listing.since = changes ? since.Changed(asked.id()) : nullptr;
+  listing.changes = changes.value_or(0);
+  return listing.since != nullptr ? std::optional(listing) : std::nullopt;
+}
+
 ListedRows Shard::List(const pb::ListQuery& query, uint64_t version) const {
-  const PinnedShard& pin = pins_.at(version);
-  const PinnedShard* since = query.since() != 0 ? &pins_.at(query.since()) : nullptr;
+  const PinnedShard& pin = PinOrRemains(version);
   ListedRows listed;
   listed.page.set_clock(pin.clock());
   Drafts drafts;
   size_t bytes = 0;
   uint32_t position = query.from().position();
+  bool whole = false;
   for (size_t at = query.from().table(); std::cmp_less(at, query.tables_size());) {
     if (bytes >= kListPageBytes) {
       listed.page.mutable_next()->set_table(at);
       listed.page.mutable_next()->set_position(position);
+      listed.page.mutable_next()->set_whole(whole);
       break;
     }
     const pb::ListQuery::Table& asked = query.tables(static_cast<int>(at));
-    const StoredTable& table = TableFor(&pin, asked.id());
-    const bool whole =
-        asked.whole() || since == nullptr || FindPinned(*since, asked.id()) != &table ||
-        ReaderOf(since, table).expiry_changes() != ReaderOf(&pin, table).expiry_changes();
-    const std::optional<size_t> changes = pin.ChangesSince(query.since(), asked.id());
-    const PinnedTable* before = whole || !changes ? nullptr : since->Changed(asked.id());
-    if (whole && position == 0) listed.page.add_begun(asked.id());
-    if (whole || before != nullptr) {
+    if (const std::optional<PinnedTable::Listing> listing = PlanListing(query, version, asked)) {
+      whole = listing->since == nullptr && listing->since_marked == 0;
+      if (whole && position == 0) listed.page.add_begun(asked.id());
       const PinnedTable* changed = pin.Changed(asked.id());
-      const std::unique_ptr<PinnedTable> unchanged = changed == nullptr ? table.Pin() : nullptr;
+      const std::unique_ptr<PinnedTable> unchanged =
+          changed == nullptr ? TableFor(&pin, asked.id()).Pin() : nullptr;
       const size_t first = drafts.size();
-      position =
-          (changed != nullptr ? *changed : *unchanged)
-              .List({pin.clock(), before, changes.value_or(0), query.keys_only(), query.averaged()},
-                    position, drafts);
+      position = (changed != nullptr ? *changed : *unchanged).List(*listing, position, drafts);
       bytes += position != 0 ? kPartBytes : SizeOfRows(std::span(drafts).subspan(first));
     } else {
       position = 0;

@@ -32,6 +32,20 @@ using Chores = std::vector<std::function<void()>>;
 // yet to change are left out.
 using CopiedBytes = std::function<size_t()>;
 
+struct Pieces {
+  size_t count = 0;
+  std::function<Payload(size_t)> make;
+};
+
+// Gives a frozen table's changes since a marked version, as ListedRows. None if it lacks that mark.
+using ChangeFinder =
+    std::function<std::optional<Pieces>(uint64_t version, uint64_t origin, const Parallel&)>;
+
+struct FrozenTable {
+  CopiedBytes copied_bytes;
+  ChangeFinder find_changes = nullptr;  // Null if it has no marks.
+};
+
 // An answer is planned, laid out, and then filled where the plan had no values ready. Here and
 // below, `clock` is the one by which rows expire.
 class TableReader {
@@ -61,6 +75,7 @@ class PinnedTable : public TableReader {
     size_t changes = 0;                  // How many rows it had preserved when this was pinned.
     bool keys_only = false;
     bool averaged = false;
+    uint64_t since_marked = 0;  // In place of `since`: a version that the table can recall.
   };
 
   // Appends about a part's worth of rows, from a position that is 0 at first and means the same on
@@ -117,6 +132,11 @@ class StoredTable : public TableReader {
   virtual void ForgetCounts(std::span<const uint64_t> /*keys*/) {}
   // What rounds up to release 0.3.0 did once very many keys awaited admission.
   virtual void SketchLargeCounts() {}
+  // See RowHistory.
+  virtual void Mark(uint64_t /*version*/, uint64_t /*origin*/,
+                    std::span<const uint64_t> /*followed*/) {}
+  virtual void ForgetMarks() {}
+  virtual bool RecallsChangesSince(uint64_t /*version*/) const { return false; }
   virtual void TakeChores(Chores& /*chores*/) {}
 
   // In how many clocks a sweep is worth its cost. None while no row can expire.
@@ -131,7 +151,7 @@ class StoredTable : public TableReader {
   virtual size_t expiring_bytes() const { return 0; }
   // About how many bytes writing these rows would add.
   virtual size_t GrowthFrom(std::span<const uint64_t> /*keys*/) const { return 0; }
-  virtual CopiedBytes Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const = 0;
+  virtual FrozenTable Freeze(int64_t clock, std::vector<PieceMaker>& pieces) const = 0;
   virtual std::unique_ptr<PinnedTable> Pin() const = 0;
   // Weights and state to try updates on: of these rows, or of a whole dense table.
   virtual std::unique_ptr<StoredTable> CopyFor(std::span<const uint64_t> keys,

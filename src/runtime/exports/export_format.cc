@@ -24,6 +24,8 @@ constexpr std::string_view kSpec = "paceline.spec.";
 constexpr const char* kMinClock = "paceline.min_clock";
 constexpr const char* kBound = "paceline.bound";
 constexpr std::string_view kRate = "paceline.lr.";
+constexpr const char* kOriginJob = "paceline.origin.job";
+constexpr const char* kOriginHistory = "paceline.origin.history";
 constexpr const char* kMetadataChecksum = "paceline.metadata.checksum";
 
 template <typename Integer>
@@ -157,6 +159,10 @@ Metadata EncodeExportHead(const ExportHead& head) {
                        {kBound, std::to_string(head.bound)}};
   AddMark("paceline.", head.mark, metadata);
   if (head.since) AddMark("paceline.since.", *head.since, metadata);
+  if (head.origin) {
+    metadata[kOriginJob] = head.origin->job_id;
+    metadata[kOriginHistory] = std::to_string(head.origin->history);
+  }
   for (const auto& [table, spec] : head.catalog) {
     metadata[std::string(kDescription) + spec.name()] = Describe(spec);
     metadata[std::string(kSpec) + spec.name()] = JsonOf(spec);
@@ -191,6 +197,8 @@ ExportHead DecodeExportHead(const Metadata& metadata) {
   if (metadata.contains(kMinClock)) head.min_clock = IntegerOf<int64_t>(metadata.at(kMinClock));
   if (metadata.contains(kBound)) head.bound = IntegerOf<int64_t>(metadata.at(kBound));
   if (metadata.contains("paceline.since.version")) head.since = mark("paceline.since.");
+  if (metadata.contains(kOriginJob))
+    head.origin = {metadata.at(kOriginJob), IntegerOf<uint64_t>(Entry(metadata, kOriginHistory))};
   for (const auto& [key, text] : metadata) {
     if (!key.starts_with(kDescription)) continue;
     const std::string name = key.substr(kDescription.size());

@@ -26,6 +26,11 @@ struct ExportMark {
   std::optional<uint64_t> checksum;  // Of all weights. Format 1 has none.
 };
 
+struct ExportOrigin {
+  std::string job_id;
+  uint64_t history = 0;  // See OriginOf.
+};
+
 // After any `paceline lr`. A table that has none here has its declared one.
 using LearningRates = std::map<TableId, double>;
 
@@ -39,6 +44,9 @@ struct ExportHead {
   LearningRates rates = {};  // Likewise.
   int64_t bound = -1;        // Of `clock`. -1 in async, and before release 0.9.0.
   std::map<TableId, std::string> retyped = {};  // A model's buffers, with their types in it.
+  // The job and the history whose version has just these weights. Empty for averages, and before
+  // release 0.10.0.
+  std::optional<ExportOrigin> origin = {};
 };
 
 // The tensor with a dense table's exact values. A retyped one has a rounded copy under its own

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "runtime/exports/export_chain.h"
+#include "runtime/exports/known_changes.h"
 #include "runtime/storage/file.h"
 
 namespace paceline {
@@ -14,6 +15,8 @@ struct ExportSource {
   int64_t min_clock = 0;
   LearningRates rates = {};
   int64_t bound = -1;
+  std::optional<ExportOrigin> origin = {};
+  KnownChanges known = {};  // Since the export that an increment builds on.
 };
 
 struct Exported {

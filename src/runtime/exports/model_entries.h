@@ -27,6 +27,7 @@ class ModelEntries {
     std::map<std::string, std::string> types;  // Of buffers that are not float32 in the model.
   };
 
+  static TableId Table() { return TableIdOf("paceline.model"); }
   // Ignores other tables' sections.
   void Add(const Section& section);
   Decoded Decode() const;

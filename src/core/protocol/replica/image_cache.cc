@@ -24,8 +24,8 @@ void ImageCache::Keep(LentImage::Use use) {
     const auto kept = entries_.find(version);
     if (kept == entries_.end() || kept->second.id != id) return;
     kept->second.frozen = true;
-    for (const auto& [peer, piece] : std::exchange(kept->second.waiting, {})) {
-      SendPiece(peer, version, id, kept->second.image, piece);
+    for (const auto& [peer, wanted] : std::exchange(kept->second.waiting, {})) {
+      SendPiece(peer, version, id, kept->second.image, wanted);
     }
   });
   if (entries_.size() <= kMaxImages) return;
@@ -46,7 +46,8 @@ void ImageCache::Drop(Version version) {
       nullptr);
 }
 
-void ImageCache::OnRequest(Peer from, const pb::ImageRequest& request) {
+void ImageCache::OnRequest(Peer from, const pb::ImageRequest& request,
+                           std::optional<pb::ListQuery> changes) {
   const auto is_meant = [&](auto entry) {
     return entry != entries_.end() && (request.image() == 0 || request.image() == entry->second.id);
   };
@@ -57,13 +58,13 @@ void ImageCache::OnRequest(Peer from, const pb::ImageRequest& request) {
   if (request.version() > ledger_.version()) return;  // It will ask again.
   if (request.version() == 0 && ledger_.version() > 0) Keep(LentImage::Use::kRebuild);
   const auto found = entries_.find(request.version() == 0 ? ledger_.version() : request.version());
-  if (!is_meant(found))
-    return SendPiece(from, request.version(), request.image(), {}, request.piece());
+  Wanted wanted = {request.piece(), std::move(changes)};
+  if (!is_meant(found)) return SendPiece(from, request.version(), request.image(), {}, wanted);
   Entry& entry = found->second;
   NoteUse(entry);
   entry.borrowers.insert(from);
-  if (!entry.frozen) return void(entry.waiting.emplace_back(from, request.piece()));
-  SendPiece(from, found->first, entry.id, entry.image, request.piece());
+  if (!entry.frozen) return void(entry.waiting.emplace_back(from, std::move(wanted)));
+  SendPiece(from, found->first, entry.id, entry.image, std::move(wanted));
 }
 
 void ImageCache::OnReminder(Version version) {
@@ -83,18 +84,22 @@ void ImageCache::OnDisconnect(Peer peer) {
 }
 
 void ImageCache::SendPiece(Peer to, Version version, uint64_t id,
-                           std::shared_ptr<const LentImage> image, uint64_t piece) {
-  const auto send = [&host = host_, era = era_, to, version, id, image = std::move(image), piece] {
+                           std::shared_ptr<const LentImage> image, Wanted wanted) {
+  const auto send = [&host = host_, era = era_, to, version, id, image = std::move(image),
+                     wanted = std::move(wanted)] {
     Message message;
     pb::ImagePiece& reply = *message.envelope.mutable_image_piece();
     reply.set_version(version);
     reply.set_image(id);
-    reply.set_piece(piece);
+    reply.set_piece(wanted.piece);
     reply.set_era(era);
-    if (image && piece < image->pieces.pieces) {
-      reply.set_pieces(image->pieces.pieces);
-      message.payload = image->pieces.piece(piece);
-    }
+    const auto take_from = [&](const ShardImage& all) {
+      if (wanted.piece >= all.pieces) return;
+      reply.set_pieces(all.pieces);
+      message.payload = all.piece(wanted.piece);
+    };
+    if (image && image->pieces.pieces > 0)
+      wanted.changes ? take_from(image->pieces.changes(*wanted.changes)) : take_from(image->pieces);
     host.Send(to, std::move(message));
   };
   host_.Run(Lane::kRead, send, nullptr);

@@ -16,26 +16,32 @@ class ImageCache {
 
   // Keeps an image of the ledger's present version.
   void Keep(LentImage::Use use);
-  void OnRequest(Peer from, const pb::ImageRequest& request);
+  // With a query, the pieces are those of the image's changes.
+  void OnRequest(Peer from, const pb::ImageRequest& request, std::optional<pb::ListQuery> changes);
   // Its pieces are still on their way, though none has been asked for lately.
   void OnReminder(Version version);
   void OnDisconnect(Peer peer);
   void Tick();
 
  private:
+  struct Wanted {
+    uint64_t piece = 0;
+    std::optional<pb::ListQuery> changes;
+  };
+
   struct Entry {
     uint64_t id = 0;
     std::shared_ptr<LentImage> image = std::make_shared<LentImage>();
     bool frozen = false;
     Time used;
     std::set<Peer> borrowers;
-    std::vector<std::pair<Peer, uint64_t>> waiting;
+    std::vector<std::pair<Peer, Wanted>> waiting;
   };
 
   void NoteUse(Entry& entry);
   void Drop(Version version);
   void SendPiece(Peer to, Version version, uint64_t id, std::shared_ptr<const LentImage> image,
-                 uint64_t piece);
+                 Wanted wanted);
 
   ReplicaHost& host_;
   ServedShard& served_;

@@ -80,7 +80,7 @@ class Replica {
   void LoadFromDisk(Disk& disk);
   void OnNodeMessage(Peer from, Message message);
   void OnCoordinatorMessage(Peer from, const Message& message);
-  void OnImageRequest(Sender from, const pb::ImageRequest& request);
+  void OnImageRequest(Sender from, const Message& message);
   void OnSeal(const Message& message);
   void TrySeal();
   void OnRounds(Peer from, const Message& message);

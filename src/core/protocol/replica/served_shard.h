@@ -114,6 +114,7 @@ class ServedShard {
     bool released = false;
     std::map<TableId, std::string> loading;  // With their names.
     std::vector<pb::Pin> pins;               // Without their holds.
+    std::vector<Version> followed;           // Those that a follower holds.
     Version tables_changed = 0;
     uint64_t ledger_digest = 0;
     std::optional<pb::Seen> history;  // None before the ledger listed its terms.
@@ -131,7 +132,8 @@ class ServedShard {
   Message Answer(const Message& request) const;
   void DescribePresent(const pb::ReadRequest& read, pb::ReadReply& reply) const;
   void RequireWhole(const Payload& query) const;
-  void DescribePin(Version version, pb::ReadReply& reply) const;
+  void DescribePin(Version version, bool may_be_given_up, pb::ReadReply& reply) const;
+  Payload List(const pb::ListQuery& query, Version version) const;
 
   ShardIndex index_;
   Host& host_;
@@ -150,6 +152,7 @@ class ServedShard {
   Clocks clocks_;
   Chores chores_;
   uint64_t row_work_ = 0;
+  Version last_followed_ = 0;
   std::vector<std::weak_ptr<LentImage>> lent_;  // Oldest first.
 };
 
