@@ -34,7 +34,9 @@ class Chain:
         self.files.append(folder / f"increment{len(self.files)}")
         paceline.export(self.files[-1], job, since=self.files[-2])
         paceline.export(folder / "apart/full", job)
-        assert bits(paceline.load_export(*self.files)) == bits(paceline.load_export(folder / "apart/full"))
+        assert bits(paceline.load_export(*self.files)) == bits(
+            paceline.load_export(folder / "apart/full")
+        )
         tensors = load_file(self.files[-1])
         keys = tensors.get("ads.keys", [])
         known = np.isin(REWRITTEN, keys).mean()
