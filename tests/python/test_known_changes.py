@@ -112,7 +112,8 @@ def test_a_follower_of_a_nearly_full_shard_keeps_its_copy_and_serves_whole_versi
     def assert_one_version(model):
         steps = -model.read({"ads": groups.ravel()})["ads"].reshape(len(groups), -1)
         assert (steps == steps[:, :1]).all()
-        assert (np.diff(steps[:, 0]) <= 0).all() and steps[0, 0] - steps[-1, 0] <= 1
+        assert (np.diff(steps[:, 0]) <= 0).all()
+        assert steps[0, 0] - steps[-1, 0] <= 1
         return steps[-1, 0]
 
     with cluster.connect("worker") as worker:

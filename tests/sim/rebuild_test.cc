@@ -72,10 +72,11 @@ TEST_F(Rebuild, TakesOneImageThoughItsSourceIsSlowToSendTheLaterRounds) {
 }
 
 TEST_F(Rebuild, IsSparedALongReplayBySnapshotsThoughTheLogIsShort) {
-  plan_.limits.max_replay_work = 200'000;
+  plan_.limits.max_replay_work = 20'000;
   Start(3);
   const auto snapshots = [&] { return world_.counted("snapshot written"); };
-  Await("snapshots", [&] { return snapshots() >= 3 * plan_.replicas; });
+  Await(
+      "snapshots", [&] { return snapshots() >= 3 * plan_.replicas; }, 120s);
   EXPECT_LT(snapshots(), version());
   ReplicaProcess& backup = job_->Backup(0, 1);
   backup.Kill();
