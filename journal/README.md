@@ -176,6 +176,9 @@ The first three tell of the adapter up to 0.7.0, which guessed.
 - [A preview under a clip](clipped-previews.md)
 - [The age of previewed rows](age-of-previewed-rows.md)
 - [Quicker previews](quicker-previews.md)
+- [A way past a bad day](bad-days.md)
+- [Transforms ahead of the loop](transforms.md)
+- [Declarations that outlive their worker](late-declarations.md)
 - [The work after 0.8.0 that was not released](unreleased-after-0.8.0.md)
 
 ## Evidence

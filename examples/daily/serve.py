@@ -1,4 +1,4 @@
-"""Scores from a copy of the model in this process, which follows the job.
+"""Scores from a copy of the model in this process, which follows the job's promoted exports.
 
 Each line of input is JSON such as {"user": [1, 2], "ad": [7, 7]}, and gets a line of chances.
 """
@@ -14,7 +14,7 @@ import paceline.torch as pt
 
 def main() -> None:
     model = ClickModel().eval()
-    follower = pt.follow(model, averaged=True)
+    follower = pt.follow(model, promoted=True)
     for request in map(json.loads, sys.stdin):
         if request.get("latest"):  # Otherwise it never waits, and may be a moment behind.
             follower.refresh()

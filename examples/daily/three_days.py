@@ -1,12 +1,14 @@
 """Three simulated days of an ad team's loop, on a cluster of its own: python three_days.py
 
-Parquet files arrive, two trainers take them up, and a server follows. On the second day a file has
-wrong labels, and the job is rolled back. No process is restarted.
+Parquet files arrive, two trainers take them up, and a server gets each model that passes a check.
+On the second day a file has wrong labels. Its model is never served: the file is excluded, and the
+job is rolled back. No process is restarted.
 
 Given an unused s3://BUCKET/FOLDER, it keeps the data, the checkpoints and the exports there.
 """
 
 import json
+import math
 import os
 import subprocess
 import sys
@@ -23,7 +25,7 @@ import pyarrow.parquet as pq
 import torch
 from model import FEATURES, ClickModel, clicks_in, ids_in
 from torch import Tensor
-from torch.nn.functional import binary_cross_entropy
+from torch.nn.functional import binary_cross_entropy, binary_cross_entropy_with_logits
 
 import paceline
 import paceline.torch as pt
@@ -60,7 +62,6 @@ class Inbox:
 
     def __init__(self, folder: str, trainers: list["subprocess.Popen[str]"]) -> None:
         self.folder, self.trainers = folder, trainers
-        self.files, _ = fsspec.url_to_fs(folder)
         self.rows = 0
 
     def add(self, day: int, hour: int, wrong: bool = False) -> str:
@@ -71,8 +72,8 @@ class Inbox:
         self.wait_until_trained()
         return path
 
-    def remove(self, path: str) -> None:
-        self.files.rm_file(path)
+    def exclude(self, path: str) -> None:
+        paceline.exclude("clicks", path)
         self.rows -= ROWS_A_FILE
 
     def wait_until_trained(self) -> None:
@@ -97,29 +98,46 @@ def report(event: str, server: "subprocess.Popen[str]", day: int) -> float:
     return loss
 
 
-def run_days(home: str, inbox: Inbox, server: "subprocess.Popen[str]") -> None:
-    exports: list[str] = []
-    for day in (1, 2, 3):
-        report("morning", server, day)
-        inbox.add(day, hour=9)
-        usual = report("noon", server, day)
-        suspect = inbox.add(day, hour=13, wrong=day == 2)
-        if report("afternoon", server, day) > 1.2 * usual:
-            # The file goes first, or it would be trained again, as the morning's will be.
-            inbox.remove(suspect)
-            paceline.restore(f"{home}/checkpoints", replace=True)
-            inbox.wait_until_trained()
-            report("rolled back", server, day)
-        inbox.add(day, hour=17)
-        report("night", server, day)
-        paceline.checkpoint(f"{home}/checkpoints", keep=2)
-        exports.append(f"{home}/day{day}.safetensors")
-        paceline.export(exports[-1], since=exports[-2] if day > 1 else None, averaged=True)
+def validate(day: int, *exports: str) -> float:
+    model, held_out = ClickModel().eval(), clicks(day, hour=24)
+    pt.load(model, *exports)
+    with torch.no_grad():
+        return binary_cross_entropy_with_logits(model(ids_in(held_out)), clicks_in(held_out)).item()
 
-    offline, table = ClickModel().eval(), clicks(3, hour=24)
-    pt.load(offline, *exports)
-    torch.testing.assert_close(offline(ids_in(table)).sigmoid(), ask(server, table))
-    print("the first export and its two increments predict as the server does")
+
+def release(path: str, day: int, served_loss: float) -> bool:
+    """Exports the model, and has it served unless it is clearly worse than what is served."""
+    paceline.export(path, averaged=True)
+    is_good = validate(day, path) < 1.2 * served_loss
+    if is_good:
+        paceline.promote(path)
+    return is_good
+
+
+def go_on_without(path: str, series: str, inbox: Inbox) -> None:
+    inbox.exclude(path)  # First, or it would be trained again, as the files before it will be.
+    clean = [it for it in paceline.list_checkpoints(series) if path not in it["files"]["clicks"]]
+    paceline.restore(clean[-1]["path"], replace=True)
+    inbox.wait_until_trained()
+
+
+def run_days(home: str, inbox: Inbox, server: "subprocess.Popen[str]") -> None:
+    nights: list[str] = []
+    for day in (1, 2, 3):
+        served = report("morning", server, day)
+        for hour, event in (9, "noon"), (13, "afternoon"), (17, "night"):
+            latest = inbox.add(day, hour, wrong=(day, hour) == (2, 13))
+            if not release(f"{home}/day{day}-{event}.safetensors", day, served):
+                report("held back", server, day)
+                go_on_without(latest, f"{home}/checkpoints", inbox)
+                release(f"{home}/day{day}-{event}-again.safetensors", day, served)
+            served = report(event, server, day)
+        paceline.checkpoint(f"{home}/checkpoints", keep=2)
+        nights.append(f"{home}/day{day}.safetensors")
+        paceline.export(nights[-1], since=nights[-2] if day > 1 else None, averaged=True)
+
+    torch.testing.assert_close(validate(3, *nights), served, rtol=1e-5, atol=0)
+    print("the first night's export and its two increments predict as the server does")
 
 
 def main() -> None:
@@ -129,7 +147,8 @@ def main() -> None:
         folder = f"{home}/clicks"
         with running("train.py", folder) as first, running("train.py", folder) as second:
             inbox = Inbox(folder, [first, second])
-            inbox.add(day=0, hour=17)  # A server needs a model to follow.
+            inbox.add(day=0, hour=17)
+            release(f"{home}/day0.safetensors", day=0, served_loss=math.inf)
             with running("serve.py") as server:
                 run_days(home, inbox, server)
             with paceline.connect() as worker:

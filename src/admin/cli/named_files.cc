@@ -1,4 +1,6 @@
-// `admit` and `retire`: what the operator says about a file that a pass has named.
+// `admit`, `retire` and `exclude`: what the operator says about the files of a pass.
+#include <filesystem>
+
 #include "admin/cli/action.h"
 #include "admin/cli/output.h"
 #include "core/protocol/ledger/pass_parts.h"
@@ -10,6 +12,8 @@ struct FileOptions : ActionOptions {
   std::string pass;
   std::string file;
   bool all = false;
+  bool undo = false;
+  bool unseen = false;
 };
 
 // Any news of a pass brings it back from the archive.
@@ -55,6 +59,50 @@ int Retire(const FileOptions& options) {
   *command.mutable_retire() = Verdict(options);
   return Decide(options, command, "retired", "Retired {}. The pass will not train the rest.\n");
 }
+
+// As a worker would write it, which resolves no link.
+std::string WholePath(const std::string& given) {
+  std::string path = given.starts_with("s3://")
+                         ? given
+                         : std::filesystem::absolute(given).lexically_normal().string();
+  while (path.size() > 1 && path.ends_with('/')) path.pop_back();
+  return path;
+}
+
+int Exclude(const FileOptions& options, bool has_path) {
+  if (has_path && options.file.empty()) throw InvalidArgument("the path is empty");
+  pb::Command command;
+  pb::Command::Exclude& exclude = *command.mutable_exclude();
+  exclude.mutable_files()->set_pass(options.pass);
+  if (has_path) exclude.mutable_files()->set_path(WholePath(options.file));
+  exclude.set_undo(options.undo);
+  exclude.set_unseen(options.unseen);
+  Operator connection(options.job);
+  options.Run(connection, Recall(options.pass));
+  const pb::Outcome outcome = options.Run(connection, command);
+  const std::vector<std::string> paths(outcome.names().begin(), outcome.names().end());
+  if (options.json) {
+    PrintJson({{"version", outcome.version()}, {"excluded", paths}});
+    return 0;
+  }
+  fmt::print("Pass '{}' excludes{}\n", options.pass, paths.empty() ? " nothing." : ":");
+  for (const std::string& path : paths) fmt::print("  {}\n", path);
+  return 0;
+}
+
+const CliCommand kExclude(
+    "exclude", "Keep files out of a pass, also through a rollback", [](CLI::App& app) {
+      auto options = std::make_shared<FileOptions>();
+      app.add_option("pass", options->pass, "The pass's name")->required();
+      CLI::Option* path = app.add_option(
+          "path", options->file,
+          "A file or a folder, as the workers see it; default: only list what is excluded");
+      app.add_flag("--undo", options->undo, "Train what was excluded by this path")->needs(path);
+      app.add_flag("--unseen", options->unseen, "Even if the pass has had no file there yet")
+          ->needs(path);
+      options->AddTo(app);
+      return [options, path] { return Exclude(*options, path->count() > 0); };
+    });
 
 const CliCommand kAdmit("admit", "Train a file that a pass has set aside", [](CLI::App& app) {
   auto options = std::make_shared<FileOptions>();
