@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/protocol/ledger/known_files.h"
 #include "core/protocol/ledger/pass_files.h"
 #include "core/protocol/ledger/pass_parts.h"
 #include "paceline/errors.h"
@@ -24,20 +25,34 @@ auto Find(const pb::LedgerState& state, const pb::Exclusion& wanted) {
   });
 }
 
-// A path that is mistyped, or leads through another link than the workers', would exclude nothing.
-void RequireSeen(const pb::LedgerState& state, const pb::PassRecord& pass, std::string_view path) {
-  std::vector<std::string_view> seen;
+bool HasKey(const pb::Exclusion& files, uint64_t key) {
+  return std::ranges::binary_search(files.keys(), key);
+}
+
+void AddKey(pb::Exclusion& files, uint64_t key) {
+  if (HasKey(files, key)) return;
+  files.add_keys(key);
+  auto& keys = *files.mutable_keys();
+  std::inplace_merge(keys.begin(), keys.end() - 1, keys.end());
+}
+
+// The paths and keys of the pass's latest files, also of those that a rollback has undone.
+std::vector<std::pair<std::string_view, uint64_t>> SeenBy(const pb::LedgerState& state,
+                                                          const std::string& name) {
+  std::vector<std::pair<std::string_view, uint64_t>> seen;
   for (const auto* files : {&state.undone_files(), &state.taken_files()}) {
     for (const pb::TakenFile& file : *files) {
-      if (file.pass() == pass.name() && !file.path().empty()) seen.push_back(file.path());
+      if (file.pass() == name && !file.path().empty())
+        seen.emplace_back(file.path(), file.contents());
     }
   }
-  for (const pb::Part& part : pass.parts()) seen.push_back(part.source().path());
-  if (std::ranges::any_of(seen, [&](auto file) { return IsAtOrBelow(file, path); })) return;
-  throw InvalidArgument(fmt::format(
-      "none of the latest files of pass '{}' is at or below {}{}. Give the path as its workers see "
-      "it. For files that are yet to come, give --unseen, which is unseen=True in Python",
-      pass.name(), path, seen.empty() ? "" : fmt::format(": one is {}", seen.back())));
+  for (const pb::PassRecord& pass : state.passes()) {
+    if (pass.name() != name) continue;
+    for (const pb::Part& part : pass.parts()) {
+      if (part.has_source()) seen.emplace_back(part.source().path(), KeyOf(part.source()));
+    }
+  }
+  return seen;
 }
 
 // Moves those of the part's items that nobody holds.
@@ -69,29 +84,48 @@ bool SetUnclaimedAside(pb::PassRecord& pass, pb::Part& part) {
 
 bool IsExcluded(const pb::Part& part) { return part.source().refusal() == kExcluded; }
 
-void ChangeExclusions(pb::LedgerState& state, const pb::PassRecord& pass,
-                      const pb::Command::Exclude& change) {
-  const pb::Exclusion& files = change.files();
+void ChangeExclusions(pb::LedgerState& state, const pb::Command::Exclude& change) {
+  pb::Exclusion files = change.files();
+  files.clear_keys();
+  const auto seen = SeenBy(state, files.pass());
+  const auto pass = std::ranges::find(state.passes(), files.pass(), &pb::PassRecord::name);
+  if (seen.empty() && (pass == state.passes().end() || !pass->has_files()) &&
+      std::ranges::count(state.exclusions(), files.pass(), &pb::Exclusion::pass) == 0) {
+    throw InvalidArgument(fmt::format("no pass '{}' has had any file", files.pass()));
+  }
   const auto found = Find(state, files);
   const bool is_listed = found != state.exclusions().end();
   if (change.undo()) {
     if (!is_listed) {
       throw InvalidArgument(
-          fmt::format("{} is not among what pass '{}' excludes", files.path(), pass.name()));
+          fmt::format("{} is not among what pass '{}' excludes", files.path(), files.pass()));
     }
     state.mutable_exclusions()->erase(found);
     return;
   }
-  if (is_listed) return;
-  if (!pass.has_files())
-    throw InvalidArgument(fmt::format("pass '{}' is not over files", pass.name()));
+  if (is_listed || files.path().empty()) return;
   if (state.exclusions_size() >= kMostExclusions) {
     throw InvalidArgument(fmt::format(
         "a job excludes {} paths at most: exclude a folder, and undo those of its files",
         kMostExclusions));
   }
-  if (!change.unseen()) RequireSeen(state, pass, files.path());
-  *state.add_exclusions() = files;
+  for (const auto& [path, key] : seen) {
+    if (IsAtOrBelow(path, files.path())) AddKey(files, key);
+  }
+  if (files.keys().empty() &&
+      (files.path() == "/" || files.path().find_first_of("*?[") != std::string::npos)) {
+    throw InvalidArgument(
+        fmt::format("give a file or a folder, and no pattern: not {}", files.path()));
+  }
+  // A path that is mistyped, or leads through another link than the workers', excludes nothing.
+  if (files.keys().empty() && !change.unseen()) {
+    throw InvalidArgument(fmt::format(
+        "none of the latest files of pass '{}' is at or below {}{}. Give the path as its workers "
+        "see it. For files that are yet to come, give --unseen, which is unseen=True in Python",
+        files.pass(), files.path(),
+        seen.empty() ? "" : fmt::format(": one is {}", seen.back().first)));
+  }
+  *state.add_exclusions() = std::move(files);
 }
 
 void AddExclusionsOf(const pb::LedgerState& saved, pb::LedgerState& state) {
@@ -100,12 +134,15 @@ void AddExclusionsOf(const pb::LedgerState& saved, pb::LedgerState& state) {
   }
 }
 
-bool ApplyExclusions(const pb::LedgerState& state, pb::PassRecord& pass) {
+bool ApplyExclusions(pb::LedgerState& state, pb::PassRecord& pass) {
   bool has_set_aside = false;
   for (pb::Part& part : *pass.mutable_parts()) {
-    const bool is_named = std::ranges::any_of(state.exclusions(), [&](const pb::Exclusion& each) {
-      return each.pass() == pass.name() && IsAtOrBelow(part.source().path(), each.path());
-    });
+    bool is_named = false;
+    for (pb::Exclusion& each : *state.mutable_exclusions()) {
+      if (each.pass() != pass.name() || !part.has_source()) continue;
+      if (IsAtOrBelow(part.source().path(), each.path())) AddKey(each, KeyOf(part.source()));
+      is_named |= HasKey(each, KeyOf(part.source()));
+    }
     if (is_named && part.source().refusal().empty()) {
       part.mutable_source()->set_refusal(std::string(kExcluded));
       has_set_aside |= SetUnclaimedAside(pass, part);

@@ -1,4 +1,5 @@
-// Files that the operator keeps out of a pass, by a path at or above theirs.
+// Files that the operator keeps out of a pass, by a path at or above theirs, and then by their
+// bytes.
 //
 // Such a file is taken like any other, so that its bytes are known, and its items are set aside.
 // Those that a worker holds already are left to it: it sees the part's refusal.
@@ -11,11 +12,10 @@ namespace paceline {
 bool IsExcluded(const pb::Part& part);
 
 // Throws InvalidArgument, changing nothing.
-void ChangeExclusions(pb::LedgerState& state, const pb::PassRecord& pass,
-                      const pb::Command::Exclude& change);
+void ChangeExclusions(pb::LedgerState& state, const pb::Command::Exclude& change);
 // A job keeps its own through a restore, and gains the checkpoint's.
 void AddExclusionsOf(const pb::LedgerState& saved, pb::LedgerState& state);
 // Sets aside what is excluded, and queues what no longer is. True if it has set items aside.
-bool ApplyExclusions(const pb::LedgerState& state, pb::PassRecord& pass);
+bool ApplyExclusions(pb::LedgerState& state, pb::PassRecord& pass);
 
 }  // namespace paceline

@@ -300,14 +300,14 @@ std::string Ledger::Admit(const pb::Command::Retire& admit) {
 }
 
 void Ledger::Exclude(const pb::Command::Exclude& exclude, pb::Outcome& outcome) {
-  pb::PassRecord& pass = PassInUse(exclude.files().pass());
-  if (!exclude.files().path().empty()) {
-    ChangeExclusions(state_, pass, exclude);
-    KeepExclusions(pass);
-    pass.mutable_files()->set_changed_unix_millis(unix_millis_);
+  ChangeExclusions(state_, exclude);
+  // A rollback may have taken it away.
+  if (pb::PassRecord* pass = MutablePass(exclude.files().pass()); pass && pass->has_files()) {
+    KeepExclusions(*pass);
+    pass->mutable_files()->set_changed_unix_millis(unix_millis_);
   }
   for (const pb::Exclusion& each : state_.exclusions()) {
-    if (each.pass() == pass.name()) outcome.add_names(each.path());
+    if (each.pass() == exclude.files().pass()) outcome.add_names(each.path());
   }
 }
 
