@@ -19,6 +19,8 @@ Items that a worker holds stay in its share, since it counts its steps by their 
 A path with a typo, or through another link than the workers', would exclude nothing, and the bad day would be trained again. Whether the path exists on the operator's machine proves nothing.
 So the ledger keeps the whole paths of its latest 4,096 files, where it kept short names, and refuses a path that has none of them unless the operator says `--unseen`.
 
+At first an exclusion went by path alone. A tester moved the bad day to `bad/`, and it was trained again: the rollback had forgotten its hashes. So each exclusion keeps the hashes of the files that were seen there.
+
 ## Listing
 
 Those paths are in each checkpoint's index, so `paceline checkpoints` needs no job and reads no rows. A file counts as trained once any of its items is saved.
@@ -26,3 +28,5 @@ Those paths are in each checkpoint's index, so `paceline checkpoints` needs no j
 ## Windows
 
 A `FilePass` takes the `filters` of a `TablePass`, through the same call of pyarrow. They are no part of its fingerprint: files are known by their bytes, so a window may move under one name. A Delta pass goes by a cursor, and its filters must stay.
+
+The pass's queue is shared, though. A loop with a narrow window was handed what a wider one had left, and trained it in silence. It is now refused at that file.

@@ -49,6 +49,23 @@ def test_a_day_stays_out_if_excluded_before_or_after_a_rollback(
     assert trained(cluster, "p", data, 10) == []
 
 
+@pytest.mark.parametrize("is_first", [True, False])
+def test_a_day_that_is_moved_stays_out_though_the_rollback_undoes_the_pass(
+    cluster, tmp_path, is_first
+):
+    data = tmp_path / "data"
+    paceline.checkpoint(tmp_path / "saved", cluster.job)
+    arrive(data, 0, 1)
+    trained(cluster, "p", data, 10)
+    if is_first:
+        paceline.exclude("p", data / "day=1", cluster.job)
+    paceline.restore(tmp_path / "saved", cluster.job, replace=True)
+    paceline.exclude("p", data / "day=1", cluster.job)
+    (data / "bad").mkdir()
+    (data / "day=1").rename(data / "bad" / "day=1")
+    assert trained(cluster, "p", data, 10) == ids(0)
+
+
 def test_a_checkpoint_amid_the_day_brings_none_of_its_rest_back(cluster, tmp_path):
     data, saved = tmp_path / "data", tmp_path / "saved"
     arrive(data, 0, 1)
@@ -104,6 +121,9 @@ def test_a_path_that_the_pass_has_not_seen_must_be_meant(cluster, tmp_path, monk
         paceline.exclude("p", "data/day=1", cluster.job, undo=True)
     with pytest.raises(ValueError, match="no pass 'q'"):
         paceline.exclude("q", "data", cluster.job, unseen=True)
+    for path in "data/day=1*", "/":
+        with pytest.raises(ValueError, match="no pattern"):
+            paceline.exclude("p", path, cluster.job, unseen=True)
     with pytest.raises(ValueError, match="empty"):
         paceline.exclude("p", "", cluster.job)
     paceline.exclude("p", "data/day=1", cluster.job, unseen=True)
@@ -170,12 +190,24 @@ def test_a_window_moves_and_each_file_is_trained_once(cluster, tmp_path, suffix)
         ([("hour", "=", 9)], "partition columns"),
         ([("day", "about", 9)], "about"),
         ("day = 9", "no SQL"),
+        ({"day": 9}, "takes a list"),
+        ([("day", ">", 9)], "no files in .* with"),
     ],
 )
 def test_a_window_that_does_not_fit_is_refused(cluster, tmp_path, filters, cause):
     arrive(tmp_path / "data", 9)
     with pytest.raises(ValueError, match=cause):
         trained(cluster, "p", tmp_path / "data", 10, filters=filters)
+
+
+def test_a_window_takes_nothing_that_a_wider_one_has_left(cluster, tmp_path):
+    data, late = tmp_path / "data", [("day", ">", 0)]
+    arrive(data, 0, 1)
+    first_batch(cluster, "p", data, 10)
+    with pytest.raises(ValueError, match=r"day=0.*paceline exclude"):
+        trained(cluster, "p", data, 10, filters=late)
+    paceline.exclude("p", data / "day=0", cluster.job)
+    assert trained(cluster, "p", data, 10, filters=late) == ids(1)
 
 
 def test_a_file_in_no_partition_is_neither_in_a_window_nor_out(cluster, tmp_path):

@@ -12,7 +12,6 @@ from pathlib import Path
 
 from paceline._errors import InvalidArgument
 from paceline._files.data_file import describe
-from paceline._files.filters import in_window
 from paceline._files.finding_objects import BucketPlace
 from paceline._files.found import Found, Troubles, is_skipped
 from paceline._files.logs import Logs, name_missing
@@ -45,7 +44,6 @@ def find_files(
         _name_empty_places(places, in_buckets, troubles)
     on_disk = _find_on_disk([each for each in places if each not in in_buckets], troubles)
     files = [*on_disk, *objects.values()]
-    files = in_window(files, options.filters) if options.filters else files
     return files if options.columns is None else _with_unread(files, options.columns)
 
 

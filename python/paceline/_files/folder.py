@@ -4,8 +4,10 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from paceline._errors import InvalidArgument
 from paceline._files.data_file import DataFile, Pulse, Unusable, describe
 from paceline._files.failures import Failures
+from paceline._files.filters import in_window
 from paceline._files.finding import DANGLING, find_files
 from paceline._files.finding_objects import BucketPlace
 from paceline._files.formats import TEXT
@@ -33,7 +35,8 @@ class Folder(Source):
     def __init__(self, options: FilePass) -> None:
         super().__init__()
         self.fingerprint = options.fingerprint()
-        self.place = str(options.files)
+        self.place = str(options.files) + (f" with {options.filters}" if options.filters else "")
+        self._outside: set[str] = set()  # Of the filters' window.
         self._options, self._rest = options, Rest()
         self._s3 = S3()
         urls = [place for place in options.places() if place.startswith(SCHEME)]
@@ -56,6 +59,9 @@ class Folder(Source):
     def look(self) -> bool:
         troubles: Troubles = {}
         files = find_files(self._options, self._in_buckets, troubles, is_first=self._files is None)
+        if filters := self._options.filters:
+            listed, files = files, in_window(files, filters)
+            self._outside = {file.shown for file in listed} - {file.shown for file in files}
         if (seed := self._options.shuffle) is not None:
             files.sort(key=lambda file: place_in_shuffle(Path(*file.folders, file.path.name), seed))
         self._files, self._reader = files, Reader(self._options, files, self._hashed)
@@ -90,6 +96,11 @@ class Folder(Source):
         self._tell_if_whole(survey)
 
     def open(self, part: Part) -> DataFile:
+        if part.path in self._outside:
+            raise InvalidArgument(
+                f"pass '{self._options.name}' has taken {part.path} and not finished it, but this "
+                "loop's filters leave it out. Widen them, or run `paceline exclude` on it"
+            )
         return self._reader.open(part, self._by_shown.get(part.path, path_of(part.path, self._s3)))
 
     def distrust(self, part: Part) -> None:

@@ -83,7 +83,11 @@ def job(etcd, mode="lockstep", **settings):
         ):
             log = Path(folder, f"{name}.log")
             nodes.enter_context(_running(log, "paceline-node", role, "--job", path, "--name", name))
-        command(path, "found")
+        try:
+            command(path, "found")
+        except subprocess.CalledProcessError:
+            print(*(log.read_text() for log in Path(folder).glob("*.log")), sep="\n")
+            raise
         yield path
 
 
