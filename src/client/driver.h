@@ -105,6 +105,8 @@ class Driver final : private NetworkHost<> {
   // Of the first view that it had. Use it under the lock.
   Version first_version() const { return first_version_; }
   const SessionConfig& config() const { return config_; }
+  // See Session::shards. It needs no lock.
+  uint32_t shards() const { return shards_; }
   bool has_links() const { return has_links_; }  // See Job::HasLinks.
   // Whether the last wait that blocked was interrupted or timed out.
   bool gave_up() const { return gave_up_; }
@@ -148,6 +150,7 @@ class Driver final : private NetworkHost<> {
   std::function<void(Session&)> on_tick_;
   Replies replies_;
   std::optional<Error> failure_;
+  std::atomic<uint32_t> shards_ = config_.shards;
   std::atomic<bool> stopped_ = false;
   std::atomic<bool> gave_up_ = false;
 };

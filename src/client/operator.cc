@@ -30,6 +30,8 @@ pb::Outcome Operator::Run(pb::Command command, Timeout timeout, std::vector<Payl
                       std::move(upload));
 }
 
+void Operator::Barrier(Timeout timeout) { driver_->Barrier(DeadlineAfter(timeout)); }
+
 pb::Status Operator::FetchStatus(Timeout timeout, bool events) {
   pb::StatusRequest question;
   question.set_events(events);
@@ -126,7 +128,7 @@ void Operator::Send(const pb::Node& node, Message message) {
   driver_->Tell(node, std::move(message));
 }
 
-uint32_t Operator::shards() const { return driver_->config().shards; }
+uint32_t Operator::shards() const { return driver_->shards(); }
 
 pb::LedgerView Operator::view() const {
   return driver_->With([](const Session& session) { return session.view(); });

@@ -26,6 +26,7 @@ class Operator {
   // action. `upload` is empty, or has one slice a shard. After a timeout it may still be run,
   // and the same call then waits for that attempt.
   pb::Outcome Run(pb::Command command, Timeout timeout, std::vector<Payload> upload = {});
+  void Barrier(Timeout timeout);
 
   // From the active coordinator. If none says that it is active, from the best of those that
   // answer.
@@ -45,8 +46,8 @@ class Operator {
   // Sends once, and waits for no reply.
   void Send(const pb::Node& node, Message message);
 
-  uint32_t shards() const;
   // Each is at least as new as the last outcome; run a barrier to bring them up to date.
+  uint32_t shards() const;
   pb::LedgerView view() const;
   pb::Placement placement() const;
   Catalog catalog() const;

@@ -114,6 +114,10 @@ std::vector<TableKeys> Resolve(const std::vector<Query>& queries,
   return tables;
 }
 
+uint32_t ShardsAt(Driver& driver, Version pinned) {
+  return driver.With([&](Session& session) { return session.reader().ShardsAt(pinned); });
+}
+
 ReadResult AwaitRead(Driver& driver, uint64_t id, Deadline deadline) {
   ReadResult result;
   driver.Await("for a read", deadline, [&](Session& session) {
@@ -139,7 +143,8 @@ void ThrowIfRefused(const ReadResult& result) {
 PendingRead::PendingRead(Driver& driver, std::span<const TableKeys> tables,
                          std::optional<Clock> clock, Version pinned, Sent sent, MemberId member)
     : driver_(driver),
-      plan_(tables, driver.config().shards),
+      tables_(tables.begin(), tables.end()),
+      plan_(tables, pinned == 0 ? driver.shards() : ShardsAt(driver, pinned)),
       clock_(clock),
       member_(member),
       pinned_(pinned),
@@ -149,6 +154,7 @@ PendingRead::PendingRead(Driver& driver, std::span<const TableKeys> tables,
 }
 
 void PendingRead::Send(Session& session, bool of_observer) {
+  of_observer_ = of_observer;
   if (std::ranges::all_of(plan_.queries(), &Payload::empty)) return;
   pb::ReadRequest request;
   request.set_seen_version(session.view().version());
@@ -166,10 +172,15 @@ PendingRead::~PendingRead() {
 }
 
 PendingRead::Answer PendingRead::Wait(Deadline deadline) {
-  if (id_) {
+  while (id_) {
     result_ = AwaitRead(driver_, *id_, deadline);
     driver_.EndRead(*id_);
     id_.reset();
+    if (!result_.moved) break;
+    plan_ = ReadPlan(tables_, ShardsAt(driver_, pinned_));
+    places_ = plan_.ReservePlaces();
+    result_ = {.answers = std::vector<Payload>(plan_.queries().size())};
+    driver_.With([this](Session& session) { Send(session, of_observer_); });
   }
   ThrowIfRefused(result_);
   return {plan_.Assemble(result_.answers), result_.replies};

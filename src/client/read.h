@@ -51,6 +51,7 @@ std::vector<TableKeys> Resolve(Driver& driver, const std::vector<Query>& queries
 std::vector<TableKeys> Resolve(const std::vector<Query>& queries,
                                const std::function<const pb::TableSpec&(const Table&)>& spec_of);
 
+uint32_t ShardsAt(Driver& driver, Version pinned);  // See Reader::ShardsAt.
 ReadResult AwaitRead(Driver& driver, uint64_t id, Deadline deadline);
 void ThrowIfRefused(const ReadResult& result);
 
@@ -78,10 +79,12 @@ class PendingRead {
 
  private:
   Driver& driver_;
+  std::vector<TableKeys> tables_;
   ReadPlan plan_;
   std::optional<Clock> clock_;
   MemberId member_;
   Version pinned_;
+  bool of_observer_ = false;
   Places places_;
   std::optional<uint64_t> id_;  // None if no shard is needed, and once the result is in.
   ReadResult result_;

@@ -8,9 +8,12 @@
 
 namespace paceline {
 
-RowListing::RowListing(Driver& driver, pb::ListQuery query, Version pinned)
-    : driver_(driver), query_(std::move(query)), pinned_(pinned) {
-  Ask(std::vector(driver.config().shards, EncodeListQuery(query_)));
+RowListing::RowListing(Driver& driver, pb::ListQuery query, Version pinned, bool outlasts_reshard)
+    : driver_(driver),
+      query_(std::move(query)),
+      pinned_(pinned),
+      outlasts_reshard_(outlasts_reshard) {
+  Ask(std::vector(ShardsAt(driver, pinned), EncodeListQuery(query_)));
 }
 
 RowListing::~RowListing() {
@@ -18,6 +21,7 @@ RowListing::~RowListing() {
 }
 
 void RowListing::Ask(std::vector<Payload> queries) {
+  queries_ = queries;
   if (std::ranges::all_of(queries, &Payload::empty)) return;
   read_ = driver_.With([&](Session& session) {
     return session.reader().Start(std::move(queries), /*member=*/0, std::nullopt, pinned_, pinned_);
@@ -27,6 +31,12 @@ void RowListing::Ask(std::vector<Payload> queries) {
 std::vector<std::optional<ListedRows>> RowListing::Next(Deadline deadline) {
   const ReadResult result = AwaitRead(driver_, read_.value(), deadline);
   driver_.EndRead(std::exchange(read_, std::nullopt).value_or(0));
+  if (result.moved) {
+    if (!outlasts_reshard_ || ShardsAt(driver_, pinned_) != shards())
+      throw SnapshotLost(result.error);
+    Ask(queries_);
+    return Next(deadline);
+  }
   ThrowIfRefused(result);
   std::vector<std::optional<ListedRows>> pages(result.answers.size());
   std::vector<Payload> queries(pages.size());

@@ -11,11 +11,13 @@ namespace paceline {
 // Fetches the pages of a pinned version's rows from all shards. Destroying it cancels it.
 class RowListing {
  public:
-  RowListing(Driver& driver, pb::ListQuery query, Version pinned);
+  // Only a snapshot that is not a follower's `outlasts_reshard`.
+  RowListing(Driver& driver, pb::ListQuery query, Version pinned, bool outlasts_reshard = true);
   RowListing(const RowListing&) = delete;
   RowListing& operator=(const RowListing&) = delete;
   ~RowListing();
 
+  size_t shards() const { return queries_.size(); }
   bool done() const { return !read_; }
   // The job's minimum clock at that version, once a page has come.
   Clock minimum() const { return minimum_; }
@@ -30,6 +32,8 @@ class RowListing {
   Driver& driver_;
   pb::ListQuery query_;
   Version pinned_;
+  bool outlasts_reshard_;
+  std::vector<Payload> queries_;  // The last that were asked.
   Clock minimum_ = 0;
   int64_t bound_ = kAsync;
   std::optional<uint64_t> read_;

@@ -35,7 +35,7 @@ std::map<uint32_t, pb::Status> AskForSizes(Operator& job, Version version, Time 
     }
     uint32_t missing = 0;
     while (by_shard.contains(missing)) ++missing;
-    if (missing == job.shards()) return by_shard;
+    if (std::cmp_equal(missing, placement.shards_size())) return by_shard;
     if (Time::clock::now() >= deadline) {
       throw Unavailable(
           fmt::format("timed out waiting for the tables' sizes from shard {}", missing));

@@ -72,7 +72,7 @@ Table Declare(Worker::State& worker, const Table& shape, const TableOptions& opt
               Timeout timeout) {
   worker.With([](Membership&) {});
   pb::TableSpec spec = MakeSpec(shape, options);
-  const uint32_t shards = worker.driver.config().shards;
+  const uint32_t shards = worker.driver.shards();
   worker.driver.With([&](const Session& session) { PlaceBlocks(spec, session.catalog(), shards); });
   const Deadline deadline = DeadlineAfter(timeout);
   Replace(worker, spec, options.replace_optimizer, deadline);
@@ -301,6 +301,7 @@ void Worker::erase(const Table& table, std::span<const uint64_t> keys, Timeout t
   State& worker = *state_;
   const Deadline deadline = DeadlineAfter(timeout);
   worker.With([](Membership&) {});
+  // For a number that no reshard changes, since its slices tell the repeat of a call from another.
   std::vector<Payload> slices =
       SplitErasure(SpecOf(worker.driver, table), keys, worker.driver.config().shards);
   if (keys.empty()) return;

@@ -41,6 +41,7 @@ uint64_t Unevenness(const Catalog& catalog, uint32_t shards) {
 Undone RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access, RestoreInto into) {
   const auto hold = into == RestoreInto::kEmptyJob ? nullptr : checkpoint.HoldForRollback();
   Operator job(access.path);
+  job.Barrier(access.timeout);  // The job file may have another number of shards.
   // Damage, and want of room, must show before the job is touched.
   Footprint footprint(job.shards());
   const VisitSection measure = std::bind_front(&Footprint::Add, &footprint);

@@ -71,6 +71,7 @@ void WriteCredentials(Job job, Role role, const fs::path& folder) {
   job.etcd_members.clear();
   for (NodeSpec& node : job.coordinators) node.data_dir.clear();
   for (NodeSpec& node : job.servers) node.data_dir.clear();
+  for (NodeSpec& node : job.next_servers) node.data_dir.clear();
 
   create_directories(folder);
   if (auto& tls = job.credentials.tls) {

@@ -26,12 +26,18 @@ struct HoldOptions {
 };
 
 void UpUntilReleased(LocalCluster& cluster, const HoldOptions& options) {
+  const auto claim = cluster.ClaimNextServers();  // So that they end with it, as the others do.
   cluster.Up(FromSeconds(options.timeout));
   PrintJson({{"job", cluster.path()}});
   std::fflush(stdout);
   constexpr int kMillisBetweenLooks = 200;
   pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
   while (getppid() == options.owner && poll(&input, 1, kMillisBetweenLooks) <= 0) {
+    try {
+      if (cluster.FollowJobFile()) cluster.StartNextServers(/*has_claim=*/true);
+    } catch (const Error& error) {
+      fmt::print(stderr, "paceline: {}\n", error.what());
+    }
   }
 }
 

@@ -31,6 +31,7 @@ The fields of --json:
   version, examples
                    Rounds and examples committed
   promoted         Null, or the version, path and unix_millis of the latest `promote`
+  resharding       Null, or the shards and the progress of a `reshard` that is under way
   min_clock, median_clock, max_clock, horizon
                    The minimum, the median, the highest clock begun, and the highest that may be
   can_commit       False while a fault stops commits, or if for 5 s no round has moved

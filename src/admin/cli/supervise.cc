@@ -48,6 +48,11 @@ int Supervise(const std::string& job) {
     if (!cluster || cluster->job().file != std::filesystem::absolute(job)) {
       cluster.emplace(LocalCluster::Open(job, {.owned = false}));
     }
+    try {
+      cluster->FollowJobFile();
+    } catch (const Error& error) {
+      spdlog::error("cannot follow the changed job file: {}", error.what());
+    }
     for (const LocalNode& node : cluster->nodes()) Revive(*cluster, node, paces[node.name]);
     ReviveCheckpoints(*cluster, checkpoint_command, paces[std::string(kCheckpointer)]);
     std::this_thread::sleep_for(RestartPace::kShortestPause);

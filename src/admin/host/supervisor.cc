@@ -51,7 +51,7 @@ std::set<std::string> OwnHosts(const Job& job, const std::string& name) {
   const auto add = [&](const NodeSpec& node) { all.insert(HostOfNode(node)); };
   std::ranges::for_each(job.etcd_members, add);
   std::ranges::for_each(job.coordinators, add);
-  std::ranges::for_each(job.servers, add);
+  std::ranges::for_each(job.ServersOfBothLayouts(), add);
   std::set<std::string> own = all;
   std::erase_if(own, [&](const std::string& host) {
     return name.empty() ? !IsThisMachine(host) : host != name;
@@ -108,7 +108,7 @@ void Supervisor::FollowJobFile() {
   for (const NodeSpec& node : job_.coordinators) {
     if (is_own(node)) children_[node.name].kind = NodeKind::kCoordinator;
   }
-  for (const NodeSpec& node : job_.servers) {
+  for (const NodeSpec& node : job_.ServersOfBothLayouts()) {
     if (is_own(node)) children_[node.name].kind = NodeKind::kServer;
   }
   const auto is_retired = [&](const auto& entry) { return !wanted.contains(entry.first); };

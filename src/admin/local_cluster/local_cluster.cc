@@ -139,12 +139,25 @@ LocalCluster::LocalCluster(Job job, LaunchOptions options)
         "{} is not a local cluster: its nodes are started and stopped on their own hosts",
         job_.file.string()));
   }
+  ListNodes();
+}
+
+bool LocalCluster::FollowJobFile() {
+  if (!job_file_.Changed()) return false;
+  job_ = ReadJobFile(job_.file);
+  ListNodes();
+  return true;
+}
+
+void LocalCluster::ListNodes() {
+  nodes_.clear();
   const auto add = [&](const NodeSpec& spec, NodeKind kind, std::optional<uint32_t> shard) {
     nodes_.push_back({spec, kind, shard, fs::path(path()) / "logs" / (spec.name + ".log")});
   };
   for (const NodeSpec& member : job_.etcd_members) add(member, NodeKind::kEtcd, {});
   for (const NodeSpec& spec : job_.coordinators) add(spec, NodeKind::kCoordinator, {});
-  for (const ServerSpec& server : job_.servers) add(server, NodeKind::kServer, server.shard);
+  for (const ServerSpec& server : job_.ServersOfBothLayouts())
+    add(server, NodeKind::kServer, server.shard);
 }
 
 LocalCluster::LocalCluster(LocalCluster&& other) noexcept
@@ -172,6 +185,7 @@ void LocalCluster::Up(Duration timeout) {
   RequireOwnJob(job_);
   RequireRoomFor(nodes_.size(), 0);
   RequireDataIfFounded();
+  RemoveRetired(/*running_too=*/false);
   std::vector<const LocalNode*> started;
   {
     const FolderLock lock(path());

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "admin/process/process.h"
+#include "core/base/file_watch.h"
 #include "runtime/config/job.h"
 #include "runtime/config/placement.h"
 #include "runtime/storage/file.h"
@@ -81,6 +82,17 @@ class LocalCluster {
   // cannot, it throws Error and leaves the job running. Returns why data may be lost, or nothing.
   std::string Down(const DownOptions& options = {});
 
+  // Reads the job file again if it has changed, as a reshard does. Returns whether it has.
+  bool FollowJobFile();
+  // Says that this object's owner starts the job's next servers, as long as the result lives.
+  std::unique_ptr<File> ClaimNextServers() const;
+  // Starts those that are not running, unless another process has claimed that.
+  void StartNextServers(bool has_claim = false);
+  // Marks servers that are about to leave the job file. RemoveRetired ends and deletes those that
+  // have, or without `running_too` those that have ended already.
+  void MarkAsRetired(const std::vector<ServerSpec>& servers) const;
+  void RemoveRetired(bool running_too);
+
   const Job& job() const { return job_; }
   // What paceline::connect and --job take.
   std::string path() const { return job_.file.parent_path(); }
@@ -133,6 +145,7 @@ class LocalCluster {
   void SeparateFromOriginal();
 
   void MakeFolders() const;
+  void ListNodes();
   // False if it was running. Not for an etcd member.
   bool StartUnlessRunning(const LocalNode& node);
   std::vector<std::string> Running(NodeKind kind) const;
@@ -146,6 +159,7 @@ class LocalCluster {
   Job job_;
   LaunchOptions options_;
   std::vector<LocalNode> nodes_;
+  FileWatch job_file_{{job_.file}};
   // Set from the making of the job until its founding. It marks the job file, so that another `up`
   // can tell a founding under way from one that was cut short.
   std::unique_ptr<File> founder_;

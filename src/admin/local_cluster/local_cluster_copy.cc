@@ -84,7 +84,7 @@ void LocalCluster::SeparateFromOriginal() {
     remove(RunFile(member.name, kStartedBefore));
     remove(PidFile(job_, member.name));
   }
-  for (const ServerSpec& server : job_.servers) {
+  for (const ServerSpec& server : job_.ServersOfBothLayouts()) {
     if (exists(server.data_dir)) BreakHardLinks(server.data_dir);
   }
   GiveNewIdentity(job_);

@@ -31,9 +31,13 @@ class Ports {
     host_ = fmt::format("127.{}.{}.{}", octet(0), octet(1), octet(2));
   }
 
+  // On the address that the job has.
+  explicit Ports(const Job& job)
+      : host_(ParseAddress(job.servers.front().ListenAddress()).host), taken_(AddressesOf(job)) {}
+
   std::string Next() {
     // Another program may listen on a port of every address.
-    while (IsInUse(ToString({host_, next_}))) {
+    while (taken_.contains(ToString({host_, next_})) || IsInUse(ToString({host_, next_}))) {
       if (++next_ == 0) throw Error("no free port is left on " + host_);
     }
     return ToString({host_, next_++});
@@ -41,29 +45,39 @@ class Ports {
 
  private:
   std::string host_;
+  std::set<std::string> taken_;
   uint16_t next_ = 12000;  // Below the ports that the kernel hands out.
 };
 
+NodeSpec MakeNode(const Job& job, Ports& ports, const std::string& name, bool http) {
+  return {.name = name,
+          .address = ports.Next(),
+          .http = http ? ports.Next() : "",
+          .data_dir = job.file.parent_path() / "data" / name};
+}
+
+std::vector<ServerSpec> MakeServers(const Job& job, Ports& ports, const Layout& layout,
+                                    uint32_t number) {
+  std::vector<ServerSpec> servers;
+  const auto add = [&](const std::string& name, std::optional<uint32_t> shard) {
+    servers.push_back({MakeNode(job, ports, NameInLayout(name, number), true), shard});
+    servers.back().layout = number;
+  };
+  for (uint32_t i = 0; i < layout.shards * layout.replicas; ++i)
+    add(ReplicaName(i / layout.replicas, i % layout.replicas), i / layout.replicas);
+  for (uint32_t i = 0; i < layout.spares; ++i) add(SpareName(i), std::nullopt);
+  return servers;
+}
+
 void AddNodes(const Layout& layout, Job& job) {
   CheckLayout(layout);
-  const uint32_t replicas = layout.replicas;
-  RequireRoomFor(layout.shards * replicas + layout.spares + 2 * kControlNodes, 0);
-
+  RequireRoomFor(layout.shards * layout.replicas + layout.spares + 2 * kControlNodes, 0);
   Ports ports;
-  const auto node = [&](const std::string& name, bool http) {
-    return NodeSpec{.name = name,
-                    .address = ports.Next(),
-                    .http = http ? ports.Next() : "",
-                    .data_dir = job.file.parent_path() / "data" / name};
-  };
   for (uint32_t i = 0; i < kControlNodes; ++i) {
-    job.coordinators.push_back(node(CoordinatorName(i), true));
-    job.etcd_members.push_back({node(EtcdMemberName(i), false), ports.Next()});
+    job.coordinators.push_back(MakeNode(job, ports, CoordinatorName(i), true));
+    job.etcd_members.push_back({MakeNode(job, ports, EtcdMemberName(i), false), ports.Next()});
   }
-  for (uint32_t i = 0; i < layout.shards * replicas; ++i) {
-    job.servers.push_back({node(ReplicaName(i / replicas, i % replicas), true), i / replicas});
-  }
-  for (uint32_t i = 0; i < layout.spares; ++i) job.servers.push_back({node(SpareName(i), true)});
+  job.servers = MakeServers(job, ports, layout, 0);
 }
 
 // Mutual TLS closes etcd to the machine's other users.
@@ -115,6 +129,14 @@ Job MakeLocalJob(const fs::path& folder, const ClusterShape& shape) {
   return job;
 }
 
+void AddNextLocalServers(uint32_t shards, Job& job) {
+  const Layout layout = LayoutLike(job, shards);
+  CheckLayout(layout);
+  RequireRoomFor(layout.shards * layout.replicas + layout.spares, 0);
+  Ports ports(job);
+  job.next_servers = MakeServers(job, ports, layout, job.next_layout);
+}
+
 void GiveNewIdentity(Job& job) {
   const fs::path folder = job.file.parent_path();
   job.former_ids.push_back(std::exchange(job.credentials.job_id, NewJobId(RandomId())));
@@ -129,6 +151,7 @@ void GiveNewIdentity(Job& job) {
   };
   std::ranges::for_each(job.coordinators, move);
   std::ranges::for_each(job.servers, move);
+  std::ranges::for_each(job.next_servers, move);
   for (EtcdMemberSpec& member : job.etcd_members) {
     move(member);
     member.peer_address = ports.Next();
@@ -141,7 +164,13 @@ void GiveNewIdentity(Job& job) {
 }
 
 void CheckAgrees(const ClusterShape& shape, const Job& job) {
-  RequireSame("--shards", shape.shards, job.ShardCount());
+  if (shape.shards && *shape.shards != job.ShardCount() &&
+      *shape.shards != job.Next().ShardCount()) {
+    throw InvalidArgument(
+        fmt::format("this job was made with --shards {0}, or moved to that, so it cannot have "
+                    "--shards {1}. Once it is up, `paceline reshard {1}` changes that",
+                    job.ShardCount(), *shape.shards));
+  }
   RequireSame("--replicas", shape.replicas, static_cast<uint32_t>(job.ShardNodes()[0].size()));
   RequireSame("--spares", shape.spares, static_cast<uint32_t>(job.SpareNodes().size()));
   if (shape.durability) {

@@ -9,6 +9,9 @@ namespace paceline {
 // Writes a new job, with its secret and etcd's certificates, into an existing folder.
 Job MakeLocalJob(const std::filesystem::path& folder, const ClusterShape& shape);
 
+// Gives the job the servers of its `next_layout`, with as many replicas and spares as it has.
+void AddNextLocalServers(uint32_t shards, Job& job);
+
 // Rewrites the job with another id, secret, addresses and etcd certificates. Its data stays valid.
 void GiveNewIdentity(Job& job);
 

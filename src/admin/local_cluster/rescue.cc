@@ -100,7 +100,7 @@ void RemoveRescuedFiles(const Job& job) {
 void RescueDeletedFiles(const Job& job) {
   std::map<fs::path, OpenFiles> found;
   std::vector<std::string> lost;
-  for (const ServerSpec& server : job.servers) {
+  for (const ServerSpec& server : job.ServersOfBothLayouts()) {
     const fs::path data_dir = RelativeIfBelow(server.data_dir, job.file.parent_path());
     if (data_dir.is_absolute() || !exists(PidFile(job, server.name))) continue;
     std::optional<OpenFiles> files = RescuedFilesOf(job, server);
@@ -143,7 +143,7 @@ void RescueMemory(const Job& job, Duration timeout) {
   }
   std::map<std::string, Process> servers;
   std::map<std::string, fs::path> drafted;
-  for (const ServerSpec& server : job.servers) {
+  for (const ServerSpec& server : job.ServersOfBothLayouts()) {
     const std::optional<Process> process = FindLeftBehind(job, server.name);
     if (!process || !ReadSaveReport(process->pid())) continue;
     servers.emplace(server.name, *process);

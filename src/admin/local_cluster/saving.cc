@@ -88,12 +88,16 @@ void Saves::RequireNoFailure() const {
 std::string Saves::WhatIsMissing(const Job& job) const {
   if (!exists(UnsavedMark(job))) return "";
   std::map<uint32_t, std::vector<SavedState>> saved;
-  for (const auto& [name, report] : done) saved[report.shard].push_back(report.state);
-  const auto shards = job.ShardNodes();
+  const std::optional<pb::CommitRecord> record = ReadRecord(job);
+  const bool has_moved = record && record->slot_map().layout().number() > job.layout;
+  const Job& present = has_moved ? job.Next() : job;
+  for (const auto& [name, report] : done) {
+    if (report.layout == present.layout) saved[report.shard].push_back(report.state);
+  }
+  const auto shards = present.ShardNodes();
   for (uint32_t shard = 0; shard < shards.size(); ++shard) {
     if (!saved.contains(shard)) return fmt::format("no replica of shard {} was running", shard);
   }
-  const std::optional<pb::CommitRecord> record = ReadRecord(job);
   for (const auto& [shard, replicas] : saved) {
     if (HoldLastRound(replicas, std::ssize(shards.at(shard)), record)) continue;
     return record ? fmt::format("no running replica of shard {} held the last version, {}", shard,

@@ -30,6 +30,7 @@ class LocalCopy : public std::enable_shared_from_this<LocalCopy> {
   explicit LocalCopy(uint32_t shards, bool averaged = false);
 
   // Whether it takes listings of moving averages, and reads give those.
+  size_t shards() const { return parts_.size(); }
   bool averaged() const { return averaged_; }
 
   // Different shards may be written at once. `catalog` has the tables that the page begins.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/catalog.h"
+#include "client/read.h"
 #include "client/row_listing.h"
 #include "core/protocol/ledger/archive_rows.h"
 #include "core/protocol/ledger/tables.h"
@@ -19,8 +20,8 @@ constexpr Duration kPatience = 30s;
 
 Tracker::Tracker(const std::string& job, const std::vector<std::string>& tables, bool averaged)
     : observer_(std::make_shared<Observer::State>(job)),
-      copy_(std::make_shared<LocalCopy>(observer_->driver.config().shards, averaged)),
-      writers_("follower", std::min(observer_->driver.config().shards, kMostWriters) - 1) {
+      copy_(std::make_shared<LocalCopy>(observer_->driver.shards(), averaged)),
+      writers_("follower", std::min(observer_->driver.shards(), kMostWriters) - 1) {
   for (const std::string& name : tables) wanted_.insert(TableIdOf(name));
 }
 
@@ -82,6 +83,9 @@ std::optional<Model> Tracker::Advance(Version needed, Duration max_age) {
   if (held_) request.set_base(held_->hold);
   auto snapshot = TakeSnapshot(observer_, request, DeadlineAfter(kPatience));
   const Version version = snapshot->version;
+  // A reshard ends a follower's holds.
+  if (version <= observer_->driver.With([](const Session& it) { return it.view().resharded_at(); }))
+    return std::nullopt;
   LearningRates rates;
   std::optional<Catalog> catalog = CatalogAt(version, rates);
   // An older version's changes would not overwrite all the rows that an unpublished fetch has left.
@@ -119,6 +123,11 @@ void Tracker::Tidy() {
 }
 
 ServedClocks Tracker::Fetch(const Catalog& catalog, Version since, Version version) {
+  const uint32_t shards = ShardsAt(observer_->driver, version);
+  if (copy_->shards() != shards) {  // The models that are published keep the old one.
+    copy_ = std::make_shared<LocalCopy>(shards, copy_->averaged());
+    held_tables_.clear();
+  }
   pb::ListQuery query;
   query.set_since(since);
   query.set_catches_up(true);
@@ -128,7 +137,8 @@ ServedClocks Tracker::Fetch(const Catalog& catalog, Version since, Version versi
     table.set_id(id);
     table.set_whole(!held_tables_.contains(id));
   }
-  RowListing listing(observer_->driver, std::move(query), version);
+  RowListing listing(observer_->driver, std::move(query), version, /*outlasts_reshard=*/false);
+  if (listing.shards() != shards) throw SnapshotLost("the job has moved to other shards");
   while (!listing.done()) {
     const std::vector<std::optional<ListedRows>> pages = listing.Next(DeadlineAfter(kPatience));
     for (const std::optional<ListedRows>& listed : pages) {

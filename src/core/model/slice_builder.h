@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -16,7 +17,12 @@ class SliceBuilder {
  public:
   // It must be told of any tables that are kept in blocks.
   explicit SliceBuilder(uint32_t shards, Catalog blocked = {})
-      : shards_(shards), blocked_(std::move(blocked)) {}
+      : shards_(shards), own_blocked_(std::move(blocked)), blocked_(&own_blocked_) {}
+  // Borrows the catalog. With `only`, the other shards' slices may be left incomplete.
+  SliceBuilder(uint32_t shards, const Catalog* blocked, std::optional<uint32_t> only = {})
+      : shards_(shards), blocked_(blocked), only_(only) {}
+  SliceBuilder(const SliceBuilder&) = delete;
+  SliceBuilder& operator=(const SliceBuilder&) = delete;
 
   // Copies a section. Throws InvalidArgument for an answer.
   void Add(const Section& section);
@@ -42,7 +48,9 @@ class SliceBuilder {
   void Gather(uint32_t index, SectionHeader header, uint64_t key, std::span<const float> row);
 
   std::vector<std::vector<Gathered>> shards_;
-  Catalog blocked_;
+  Catalog own_blocked_;
+  const Catalog* blocked_;
+  std::optional<uint32_t> only_;
   size_t bytes_ = 0;
 };
 

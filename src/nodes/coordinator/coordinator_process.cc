@@ -29,14 +29,12 @@ constexpr uint32_t kMostClientThreads = 4;
 
 // The nodes have a thread of their own, so a round never queues behind heartbeats.
 NetworkOptions NetworkOptionsFor(const Job& job, const NodeSpec& node) {
-  std::vector<pb::Node> nodes = job.CoordinatorNodes();
-  for (const ServerSpec& server : job.servers) nodes.push_back(server.ToProto());
   return {.credentials = job.credentials,
           .role = Role::kNode,
           .self = PeerOfNode(node.name),
           .listen = node.ListenAddress(),
           .data_threads = std::min(UsableCores(), kMostClientThreads),
-          .control_nodes = std::move(nodes),
+          .controls_all_nodes = true,
           .hand_over_writes = true,
           .tick = Coordinator::kTick,
           .max_backlog_bytes = kMaxBacklogBytes};
@@ -59,7 +57,9 @@ CoordinatorConfig ConfigFor(const Job& job, const NodeSpec& node) {
           .spares = job.SpareNodes(),
           .in_memory = job.durability == Durability::kMemory,
           .initial_bound = job.initial_bound,
-          .initial_settings = job.initial_settings};
+          .initial_settings = job.initial_settings,
+          .layout = job.layout,
+          .next_layout = job.Next().LayoutProto()};
 }
 
 class CoordinatorProcess final : public NetworkHost<CoordinatorHost> {

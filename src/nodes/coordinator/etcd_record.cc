@@ -20,7 +20,7 @@ struct Stored {
 Stored Split(const std::string& value) {
   pb::CommitRecord record;
   if (!record.ParseFromString(value) || record.format() == 1 ||
-      record.slot_map().assignments().empty()) {
+      (record.slot_map().assignments().empty() && !record.slot_map().has_layout())) {
     return {value, ""};
   }
   std::string slot_map = record.slot_map().SerializeAsString();

@@ -24,6 +24,7 @@ int RunNode(const Options& options, RunRole run) {
   Job job = LoadJob(options.job);
   SecretFor(Role::kNode, job.credentials.secret);  // Refuses weaker ones before any file is made.
   job.resources.shared_cgroup = options.shared_cgroup;
+  if (std::ranges::count(job.next_servers, options.name, &NodeSpec::name) > 0) job = job.Next();
   const auto prepare = [&](NodeSpec& node) {
     if (node.name == options.name) ListenBeyondOwnName(job.credentials, node);
   };

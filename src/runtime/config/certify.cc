@@ -44,7 +44,7 @@ TlsFiles CertifyNodes(const Job& job) {
     addresses.insert(addresses.end(), {node.address, node.http});
   };
   std::ranges::for_each(job.coordinators, add);
-  std::ranges::for_each(job.servers, add);
+  std::ranges::for_each(job.ServersOfBothLayouts(), add);
   return AuthorityForSecret(job, folder).IssueServer("node", HostsOf(addresses));
 }
 

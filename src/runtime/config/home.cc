@@ -82,6 +82,7 @@ void EnterFolder(Job& job) {
     for (fs::path* file : {&(*tls)->ca, &(*tls)->certificate, &(*tls)->key}) shorten(*file);
   }
   for (NodeSpec& server : job.servers) shorten(server.data_dir);
+  for (NodeSpec& server : job.next_servers) shorten(server.data_dir);
 }
 
 std::unique_ptr<File> MarkAsRunning(const Job& job) {

@@ -70,6 +70,7 @@ void CheckNodes(const Job& job) {
   }
   for (size_t i = 0; i < job.coordinators.size(); ++i) check(job.coordinators[i], "coordinator", i);
   for (size_t i = 0; i < job.servers.size(); ++i) check(job.servers[i], "server", i);
+  for (size_t i = 0; i < job.next_servers.size(); ++i) check(job.next_servers[i], "next_server", i);
 }
 
 void CheckEndpoints(const std::vector<std::string>& urls) {
@@ -83,14 +84,14 @@ void CheckEndpoints(const std::vector<std::string>& urls) {
   }
 }
 
-void CheckShards(const Job& job) {
+void CheckShards(const Job& job, const char* list) {
   // The first server of the shard, or else of a higher one.
   const auto place_of = [&](uint32_t shard) {
     auto server = std::ranges::find(job.servers, std::optional(shard), &ServerSpec::shard);
     if (server == job.servers.end()) {
       server = std::ranges::find_if(job.servers, [&](const auto& s) { return s.shard > shard; });
     }
-    return fmt::format("server[{}].shard", server - job.servers.begin());
+    return fmt::format("{}[{}].shard", list, server - job.servers.begin());
   };
   for (const ServerSpec& server : job.servers) {
     if (server.shard >= Job::kMaxShards) {
@@ -99,7 +100,7 @@ void CheckShards(const Job& job) {
     }
   }
   const auto shards = job.ShardNodes();
-  if (shards.empty()) throw JobMistake("server", "a job needs a server for shard 0");
+  if (shards.empty()) throw JobMistake(list, "a job needs a server for shard 0");
   for (size_t shard = 0; shard < shards.size(); ++shard) {
     if (shards[shard].size() != shards[0].size() || shards[shard].empty() ||
         shards[shard].size() > Job::kMaxReplicas) {
@@ -118,6 +119,7 @@ pb::Node NodeSpec::ToProto() const {
   node.set_name(name);
   node.set_address(address);
   node.set_zone(zone);
+  node.set_layout(layout);
   return node;
 }
 
@@ -172,6 +174,28 @@ std::vector<pb::Node> Job::SpareNodes() const {
   return spares;
 }
 
+std::vector<ServerSpec> Job::ServersOfBothLayouts() const {
+  std::vector<ServerSpec> both = servers;
+  both.insert(both.end(), next_servers.begin(), next_servers.end());
+  return both;
+}
+
+Job Job::Next() const {
+  Job next = *this;
+  next.servers = std::exchange(next.next_servers, {});
+  next.layout = std::exchange(next.next_layout, 0);
+  return next;
+}
+
+pb::Layout Job::LayoutProto() const {
+  pb::Layout proto;
+  proto.set_number(layout);
+  for (const std::vector<pb::Node>& shard : ShardNodes())
+    proto.add_shards()->mutable_replicas()->Add(shard.begin(), shard.end());
+  for (pb::Node& spare : SpareNodes()) *proto.add_spares() = std::move(spare);
+  return proto;
+}
+
 const ServerSpec& Job::FindServer(std::string_view name) const {
   return FindByName(servers, name, "server");
 }
@@ -185,7 +209,12 @@ void CheckJob(const Job& job) {
   if (job.coordinators.empty()) throw JobMistake("coordinator", "a job needs a coordinator");
   CheckNodes(job);
   CheckEndpoints(job.etcd.endpoints);
-  CheckShards(job);
+  CheckShards(job, "server");
+  if (job.next_layout == 0 && job.next_servers.empty()) return;
+  if (job.next_layout <= job.layout)
+    throw JobMistake("next_layout",
+                     "`[[next_server]]` needs a `next_layout` that is above `layout`");
+  CheckShards(job.Next(), "next_server");
 }
 
 BoundRange ParseMode(std::string_view text) {

@@ -31,7 +31,8 @@ struct NodeSpec {
   std::string http;     // Where it serves metrics, health and the dashboard; empty for nowhere.
   std::string zone;
   std::filesystem::path data_dir;
-  bool spare = false;  // Of a coordinator or a member of etcd. A spare server has no shard.
+  bool spare = false;   // Of a coordinator or a member of etcd. A spare server has no shard.
+  uint32_t layout = 0;  // A server's. See Job.
 
   const std::string& ListenAddress() const { return listen.empty() ? address : listen; }
   pb::Node ToProto() const;
@@ -75,6 +76,11 @@ struct Job {
   std::vector<std::string> etcd_flags;  // Added to their command lines.
   std::vector<NodeSpec> coordinators;
   std::vector<ServerSpec> servers;
+  // Each reshard gives the job other servers, under a higher number. The job itself knows which it
+  // has, and may have moved to the next ones already.
+  uint32_t layout = 0;
+  uint32_t next_layout = 0;  // 0 unless a reshard has been prepared.
+  std::vector<ServerSpec> next_servers;
 
   Durability durability = Durability::kDisk;
   Resources resources;
@@ -91,6 +97,10 @@ struct Job {
   std::vector<pb::Node> CoordinatorNodes() const;
   std::vector<std::vector<pb::Node>> ShardNodes() const;  // Each shard's replicas, by slot.
   std::vector<pb::Node> SpareNodes() const;
+  std::vector<ServerSpec> ServersOfBothLayouts() const;
+  // The job once it has moved to its next servers.
+  Job Next() const;
+  pb::Layout LayoutProto() const;
   // Each throws InvalidArgument if there is no such node.
   const ServerSpec& FindServer(std::string_view name) const;
   const NodeSpec& FindCoordinator(std::string_view name) const;

@@ -21,6 +21,7 @@ struct Site : HostSpec {
   uint32_t nodes = 0;
   uint32_t servers = 0;
   uint32_t primaries = 0;
+  std::set<uint32_t> taken_ports;
 };
 
 void CheckRange(const char* what, uint32_t value, uint32_t least, uint32_t most) {
@@ -59,13 +60,49 @@ void RequireSurvivable(const std::vector<Site*>& group, size_t hosts, size_t zon
 }
 
 NodeSpec NodeOn(Site& site, const std::string& name, const Layout& layout) {
-  const uint32_t port = layout.first_port + 2 * site.nodes++;
+  uint32_t port = layout.first_port + 2 * site.nodes++;
+  while (site.taken_ports.contains(port) || site.taken_ports.contains(port + 1)) port += 2;
+  site.taken_ports.insert({port, port + 1});
   CheckRange("each port", port + 1, 2, std::numeric_limits<uint16_t>::max());
   return {.name = name,
           .address = ToString({site.host, static_cast<uint16_t>(port)}),
           .http = ToString({site.host, static_cast<uint16_t>(port + 1)}),
           .zone = site.zone,
           .data_dir = layout.data_dir / name};
+}
+
+std::vector<Site> SitesOf(const std::vector<HostSpec>& hosts) {
+  if (hosts.empty()) throw InvalidArgument("the list names no host");
+  std::vector<Site> sites;
+  sites.reserve(hosts.size());
+  for (const HostSpec& host : hosts) sites.push_back({host});
+  return sites;
+}
+
+std::vector<ServerSpec> PlaceServers(std::vector<Site>& sites, const Layout& layout,
+                                     uint32_t number) {
+  std::set<std::string> zones;
+  for (const Site& site : sites) zones.insert(site.zone);
+  std::vector<ServerSpec> servers;
+  const auto add = [&](Site& site, const std::string& name, std::optional<uint32_t> shard) {
+    servers.push_back({NodeOn(site, NameInLayout(name, number), layout), shard});
+    servers.back().layout = number;
+  };
+  for (uint32_t shard = 0; shard < layout.shards; ++shard) {
+    std::vector<Site*> group = ChooseGroup(sites, layout.replicas);
+    RequireSurvivable(group, sites.size(), zones.size());
+    std::ranges::stable_sort(group, {}, &Site::primaries);
+    ++group[0]->primaries;
+    // The coordinator prefers this slot for the shard's primary.
+    std::swap(group[0], group[shard % layout.replicas]);
+    for (uint32_t slot = 0; slot < layout.replicas; ++slot) {
+      add(*group[slot], ReplicaName(shard, slot), shard);
+      ++group[slot]->servers;
+    }
+  }
+  size_t spare = 0;
+  for (Site* site : ChooseGroup(sites, layout.spares)) add(*site, SpareName(spare++), std::nullopt);
+  return servers;
 }
 
 void PlaceEtcd(std::vector<Site>& sites, const Layout& layout, Job& job) {
@@ -104,33 +141,50 @@ void CheckLayout(const Layout& layout) {
 
 void PlaceNodes(const std::vector<HostSpec>& hosts, const Layout& layout, Job& job) {
   CheckLayout(layout);
-  if (hosts.empty()) throw InvalidArgument("the list names no host");
-  std::vector<Site> sites;
-  std::set<std::string> zones;
-  for (const HostSpec& host : hosts) {
-    sites.push_back({host});
-    zones.insert(host.zone);
-  }
+  std::vector<Site> sites = SitesOf(hosts);
   for (Site* site : ChooseGroup(sites, kCoordinators)) {
     job.coordinators.push_back(NodeOn(*site, CoordinatorName(job.coordinators.size()), layout));
   }
-  for (uint32_t shard = 0; shard < layout.shards; ++shard) {
-    std::vector<Site*> group = ChooseGroup(sites, layout.replicas);
-    RequireSurvivable(group, hosts.size(), zones.size());
-    std::ranges::stable_sort(group, {}, &Site::primaries);
-    ++group[0]->primaries;
-    // The coordinator prefers this slot for the shard's primary.
-    std::swap(group[0], group[shard % layout.replicas]);
-    for (uint32_t slot = 0; slot < layout.replicas; ++slot) {
-      job.servers.push_back({NodeOn(*group[slot], ReplicaName(shard, slot), layout), shard});
-      ++group[slot]->servers;
-    }
-  }
-  size_t spare = 0;
-  for (Site* site : ChooseGroup(sites, layout.spares)) {
-    job.servers.push_back({NodeOn(*site, SpareName(spare++), layout)});
-  }
+  job.servers = PlaceServers(sites, layout, 0);
   if (job.etcd_on_hosts) PlaceEtcd(sites, layout, job);
+}
+
+void PlaceNextServers(const std::vector<HostSpec>& hosts, uint32_t shards, Job& job) {
+  const Layout layout = LayoutLike(job, shards);
+  CheckLayout(layout);
+  std::vector<Site> sites = SitesOf(hosts);
+  for (const std::string& text : AddressesOf(job)) {
+    const Address address = ParseAddress(text);
+    const auto site = std::ranges::find(sites, address.host, &Site::host);
+    if (site != sites.end()) site->taken_ports.insert(address.port);
+  }
+  job.next_servers = PlaceServers(sites, layout, job.next_layout);
+}
+
+Layout LayoutLike(const Job& job, uint32_t shards) {
+  Layout layout{.shards = shards,
+                .replicas = static_cast<uint32_t>(job.ShardNodes().front().size()),
+                .spares = static_cast<uint32_t>(job.SpareNodes().size()),
+                .first_port = std::numeric_limits<uint16_t>::max(),
+                .data_dir = job.servers.front().data_dir.parent_path()};
+  for (const std::string& address : AddressesOf(job))
+    layout.first_port = std::min(layout.first_port, ParseAddress(address).port);
+  return layout;
+}
+
+std::set<std::string> AddressesOf(const Job& job) {
+  std::set<std::string> addresses;
+  const auto add = [&](const NodeSpec& node) {
+    addresses.insert({node.address, node.listen, node.http});
+  };
+  std::ranges::for_each(job.coordinators, add);
+  std::ranges::for_each(job.ServersOfBothLayouts(), add);
+  for (const EtcdMemberSpec& member : job.etcd_members) {
+    add(member);
+    addresses.insert({member.peer_address, member.peer_listen});
+  }
+  addresses.erase("");
+  return addresses;
 }
 
 }  // namespace paceline

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -34,5 +35,12 @@ void CheckLayout(const Layout& layout);
 // primaries. Throws InvalidArgument if one host, or one of several zones, would hold half of a
 // shard or more.
 void PlaceNodes(const std::vector<HostSpec>& hosts, const Layout& layout, Job& job);
+// Likewise gives it the servers of its `next_layout`, with as many replicas and spares as it has,
+// on ports that it does not use.
+void PlaceNextServers(const std::vector<HostSpec>& hosts, uint32_t shards, Job& job);
+// Its number of replicas and of spares, and where its ports and folders are.
+Layout LayoutLike(const Job& job, uint32_t shards);
+// Every address in the job file.
+std::set<std::string> AddressesOf(const Job& job);
 
 }  // namespace paceline

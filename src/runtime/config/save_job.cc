@@ -100,6 +100,8 @@ void SaveJob(const Job& job) {
   out.Put("trusted_network", job.credentials.trusted_network);
   out.Put("durability", NameOf(job.durability));
   out.Put("mode", FormatMode(job.initial_bound));
+  if (job.layout != 0) out.Put("layout", job.layout);
+  if (job.next_layout != 0) out.Put("next_layout", job.next_layout);
   out.PutTls("[tls]", job.credentials.tls);
   out.Heading("[settings]");
   for (const auto& [name, value] : ListSettings(job.initial_settings)) out.Put(name, value);
@@ -109,8 +111,8 @@ void SaveJob(const Job& job) {
   out.Put("memory_mb", static_cast<int64_t>(job.resources.memory_bytes >> 20));
   PutEtcd(job, out);
   for (const NodeSpec& coordinator : job.coordinators) out.PutNode("[[coordinator]]", coordinator);
-  for (const ServerSpec& server : job.servers) {
-    out.PutNode("[[server]]", server);
+  for (const ServerSpec& server : job.ServersOfBothLayouts()) {
+    out.PutNode(server.layout == job.layout ? "[[server]]" : "[[next_server]]", server);
     if (server.shard) {
       out.Put("shard", *server.shard);
     } else {

@@ -39,10 +39,10 @@ std::optional<fs::path> FindFileInMemory(pid_t process, const char* name) {
 
 }  // namespace
 
-SaveReporter::SaveReporter(uint32_t shard)
+SaveReporter::SaveReporter(uint32_t shard, uint32_t layout)
     : descriptor_(MakeFileInMemory(kName)),
       destination_(MakeFileInMemory(kDestinationName)),
-      report_{.shard = shard} {
+      report_{.shard = shard, .layout = layout} {
   Publish();
 }
 
@@ -70,9 +70,9 @@ void SaveReporter::End(std::string failure, const SavedState& state) {
 
 void SaveReporter::Publish() const {
   const SavedState& state = report_.state;
-  const std::string text = fmt::format("{} {} {} {}{}{:d} {} {}", report_.shard, report_.begun,
+  const std::string text = fmt::format("{} {} {} {}{}{:d} {} {} {}", report_.shard, report_.begun,
                                        report_.ended, report_.failure, '\0', state.caught_up,
-                                       state.applied_version, state.logged_round);
+                                       state.applied_version, state.logged_round, report_.layout);
   flock(descriptor_, LOCK_EX);
   const absl::Cleanup unlock = [this] { flock(descriptor_, LOCK_UN); };
   if (ftruncate(descriptor_, 0) != 0 || pwrite(descriptor_, text.data(), text.size(), 0) < 0) {
@@ -89,7 +89,8 @@ std::optional<SaveReport> ReadSaveReport(pid_t server) {
   SaveReport report;
   if (!(text >> report.shard >> report.begun >> report.ended)) return std::nullopt;
   std::getline(text >> std::ws, report.failure, '\0');
-  text >> report.state.caught_up >> report.state.applied_version >> report.state.logged_round;
+  text >> report.state.caught_up >> report.state.applied_version >> report.state.logged_round >>
+      report.layout;
   return report;
 }
 

@@ -23,6 +23,7 @@ struct SavedState {
 
 struct SaveReport {
   uint32_t shard = 0;
+  uint32_t layout = 0;
   uint64_t begun = 0;  // Counts of saves.
   uint64_t ended = 0;
   std::string failure;  // Of the last that ended; empty if it succeeded.
@@ -32,7 +33,7 @@ struct SaveReport {
 // The server's end. From construction on, it must be ready for kSaveSignal.
 class SaveReporter {
  public:
-  explicit SaveReporter(uint32_t shard);
+  explicit SaveReporter(uint32_t shard, uint32_t layout = 0);
   ~SaveReporter();
   SaveReporter(const SaveReporter&) = delete;
   SaveReporter& operator=(const SaveReporter&) = delete;

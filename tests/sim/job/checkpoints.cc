@@ -65,7 +65,7 @@ void Checkpointer::OnImagePiece(Peer from, const Message& message) {
     copy_->piece = 0;
     ++copy_->shard;
   }
-  if (copy_->shard < job_.plan.shards) return AskForPiece();
+  if (std::cmp_less(copy_->shard, copy_->sources.shards_size())) return AskForPiece();
   saved_.push_back(std::exchange(copy_, std::nullopt)->job);
 }
 

@@ -69,7 +69,7 @@ Client::PendingRead Client::StartRead(std::vector<std::string> tables, std::opti
   std::vector<TableKeys> keys;
   keys.reserve(tables.size());
   for (const std::string& table : tables) keys.push_back(AllKeysOf(table, session_->catalog()));
-  ReadPlan plan(keys, job_.plan.shards);
+  ReadPlan plan(keys, session_->shards());
   const uint64_t id = session_->StartRead(plan.queries(), clock, reads_as_);
   return {id, std::move(tables), std::move(plan), floor, session_->view().reshaped_at()};
 }

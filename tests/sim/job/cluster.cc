@@ -64,10 +64,10 @@ Cluster::Cluster(World& world, Plan plan)
                            .initial_settings = plan_.settings};
   for (uint32_t shard = 0; shard < plan_.shards; ++shard) {
     config.shards.push_back(NodesOfShard(plan_, shard));
-    for (const pb::Node& node : config.shards.back()) AddReplica(node, shard);
+    for (const pb::Node& node : config.shards.back()) AddReplica(node, shard, plan_.shards);
   }
   config.spares = MakeNodes("x", plan_.spares);
-  for (const pb::Node& node : config.spares) AddReplica(node, std::nullopt);
+  for (const pb::Node& node : config.spares) AddReplica(node, std::nullopt, plan_.shards);
   if (!plan_.lists_spares) config.spares.clear();
   for (const pb::Node& node : surroundings_.coordinators) {
     config.name = node.name();
@@ -79,18 +79,70 @@ Cluster::Cluster(World& world, Plan plan)
   admin_.Start();
 }
 
-void Cluster::AddReplica(const pb::Node& node, std::optional<uint32_t> shard) {
+void Cluster::AddReplica(const pb::Node& node, std::optional<uint32_t> shard, uint32_t shards) {
   ReplicaConfig config = plan_.limits;
   config.node = node;
-  config.shard = {shard.value_or(0), plan_.shards};
+  config.shard = {shard.value_or(0), shards};
   config.coordinators = surroundings_.coordinators;
   const Peer peer = PeerOfNode(node.name());
   replicas_.emplace_back(
       world_, network_, std::move(config), /*is_spare=*/!shard,
       ReplicaProcess::Listeners{
-          .on_boot = std::bind_front(&ServerOracle::OnBoot, &server_oracle_, peer),
+          .on_boot = std::bind_front(&ServerOracle::OnBoot, &server_oracle_, peer, node.layout()),
           .on_sync = std::bind_front(&ServerOracle::OnSync, &server_oracle_, peer),
           .on_erase = std::bind_front(&ServerOracle::OnErase, &server_oracle_, peer)});
+}
+
+void Cluster::Reshard(uint32_t shards) {
+  FollowLayout();
+  const bool is_half_moved = next_layout_ && next_layout_->number() == server_oracle_.layout();
+  if (history_.latest() == 0 || is_half_moved) return;
+  if (!next_layout_ && shards != this->shards()) PrepareLayout(shards);
+  if (!next_layout_) return;
+  shards == this->shards() ? admin_.AbandonReshard(next_layout_->number())
+                           : admin_.Reshard(*next_layout_);
+}
+
+void Cluster::PrepareLayout(uint32_t shards) {
+  pb::Layout& layout = next_layout_.emplace();
+  layout.set_number(++last_layout_);
+  const auto add = [&](pb::Node node, std::optional<uint32_t> shard) {
+    node.set_name(fmt::format("{}.{}", node.name(), layout.number()));
+    node.set_layout(layout.number());
+    AddReplica(node, shard, shards);
+    replicas_.back().set_capacity(capacity_);
+    replicas_.back().Start();
+    return node;
+  };
+  for (uint32_t shard = 0; shard < shards; ++shard) {
+    pb::Layout::Shard& replicas = *layout.add_shards();
+    for (const pb::Node& node : NodesOfShard(plan_, shard))
+      *replicas.add_replicas() = add(node, shard);
+  }
+  for (const pb::Node& node : MakeNodes("x", plan_.spares))
+    *layout.add_spares() = add(node, std::nullopt);
+}
+
+// The command has to hear of it from a coordinator that commits.
+void Cluster::FollowLayout() {
+  if (!next_layout_) return;
+  const pb::LedgerState& ledger = history_.ledger().state();
+  const bool has_moved =
+      next_layout_->number() == server_oracle_.layout() && ledger.version() > ledger.resharded_at();
+  if (!has_moved && next_layout_->number() > ledger.abandoned_layout()) return;
+  for (ReplicaProcess& replica : replicas_) {
+    if (replica.layout() != server_oracle_.layout()) replica.Retire();
+  }
+  const pb::Layout layout = std::exchange(next_layout_, std::nullopt).value();
+  if (!has_moved) return;
+  for (CoordinatorProcess& coordinator : coordinators_) {
+    CoordinatorConfig& config = coordinator.config();
+    config.layout = layout.number();
+    config.shards.clear();
+    for (const pb::Layout::Shard& shard : layout.shards())
+      config.shards.emplace_back(shard.replicas().begin(), shard.replicas().end());
+    config.spares.assign(layout.spares().begin(), layout.spares().end());
+  }
 }
 
 Worker& Cluster::StartWorker(const std::string& name, const Habits& habits) {
@@ -132,9 +184,9 @@ std::vector<Worker*> Cluster::RunningWorkers() {
 }
 
 void Cluster::SetCapacity(std::optional<uint64_t> bytes) {
-  pb::Capacity capacity;
-  if (bytes) capacity.set_memory(*bytes);
-  for (ReplicaProcess& replica : replicas_) replica.set_capacity(capacity);
+  capacity_.Clear();
+  if (bytes) capacity_.set_memory(*bytes);
+  for (ReplicaProcess& replica : replicas_) replica.set_capacity(capacity_);
 }
 
 ReplicaProcess& Cluster::replica(uint32_t shard, size_t slot) {

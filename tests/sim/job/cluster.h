@@ -24,6 +24,16 @@ class Cluster {
   void TakeCheckpoint();
   Restorer& StartRestorer(const SavedJob& saved);
 
+  // As `paceline reshard` does, with the job file's part in it. With the number of shards that the
+  // job has, it abandons a reshard or tidies up after one. It may have to be run again.
+  void Reshard(uint32_t shards);
+  uint32_t shards() const {
+    return history_.ledger().state().shards() == 0 ? plan_.shards
+                                                   : history_.ledger().state().shards();
+  }
+  // That of the job file, if it has one.
+  const std::optional<pb::Layout>& next_layout() const { return next_layout_; }
+
   // What every server has room for, if there is a limit.
   void SetCapacity(std::optional<uint64_t> bytes);
 
@@ -54,7 +64,9 @@ class Cluster {
 
  private:
   // A spare has no shard.
-  void AddReplica(const pb::Node& node, std::optional<uint32_t> shard);
+  void AddReplica(const pb::Node& node, std::optional<uint32_t> shard, uint32_t shards);
+  void PrepareLayout(uint32_t shards);
+  void FollowLayout();
 
   World& world_;
   const Plan plan_;
@@ -72,6 +84,9 @@ class Cluster {
   std::optional<Checkpointer> checkpointer_;
   std::deque<SavedJob> checkpoints_;
   std::deque<Restorer> restorers_;
+  std::optional<pb::Layout> next_layout_;
+  uint32_t last_layout_ = 0;
+  pb::Capacity capacity_;
 };
 
 }  // namespace paceline::sim

@@ -35,7 +35,7 @@ std::function<void()> ZoneCut::Make(Cluster& cluster) const {
 std::vector<Process*> ZoneCut::Members(Cluster& cluster, size_t of_zone) const {
   std::vector<Process*> members;
   if (of_zone < cluster.coordinators().size()) members.push_back(&cluster.coordinators()[of_zone]);
-  for (uint32_t shard = 0; shard < cluster.plan().shards; ++shard) {
+  for (uint32_t shard = 0; shard < cluster.shards(); ++shard) {
     const size_t slot = (of_zone + (primaries_together ? shard : 0)) % cluster.plan().replicas;
     members.push_back(&cluster.replica(shard, slot));
   }

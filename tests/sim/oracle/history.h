@@ -55,6 +55,10 @@ class History {
   // A worker has begun the clock, so its mode and rate may no longer change.
   void NoteBegun(Clock clock) { highest_begun_ = std::max(highest_begun_, clock); }
   void Commit(const pb::Manifest& manifest);
+  // The commit record has named the next layout.
+  void Reshard();
+  // A version that two layouts have counts as the older one's.
+  uint32_t ShardsAt(Version version) const;
 
   // Whether `version` has every step below `clock` that has been saved so far.
   bool Complete(Version version, Clock clock) const;
@@ -122,6 +126,7 @@ class History {
   std::map<Version, Checkpoint> checkpoints_;
   std::map<Version, Version> rollbacks_;  // When each began, and to which version it went.
   std::map<std::string, Version> dropped_at_;
+  std::map<Version, uint32_t> shards_until_;
   // By table and clock: the last member when a refusal first came, or last cost it rows.
   std::map<std::pair<std::string, Clock>, MemberId> last_member_when_crowded_;
   BoundRange mode_ = kLockstep;  // The operator's latest.

@@ -72,7 +72,7 @@ bool CouldBeTrained(double fall, std::span<const PushedStep* const> steps, size_
   return fall >= -slack && fall <= most + slack;
 }
 
-bool IsBuiltOn(const History& history, Version version, const Rows& values, uint32_t shard) {
+bool IsBuiltOn(const History& history, Version version, const Rows& values, ShardIndex shard) {
   const ReferenceModel& model = history.at(version).model;
   std::vector<const PushedStep*> unsaved = history.Unsaved(version);
   // A preview mostly holds the oldest, so the search takes those first.
@@ -83,7 +83,7 @@ bool IsBuiltOn(const History& history, Version version, const Rows& values, uint
   for (const auto& [table, cells] : values) {
     for (size_t cell = 0; cell < kCells; ++cell) {
       if (std::isnan(cells[cell])) continue;
-      if (ShardOfCell(table, cell, history.ledger().state().shards()) != shard) continue;
+      if (ShardOfCell(table, cell, shard.count) != shard.index) continue;
       if (!model.Has(table)) return false;
       const double rise = cells[cell] - model.Value(table, cell);
       if (table == kWeights) {
@@ -100,17 +100,26 @@ bool IsBuiltOn(const History& history, Version version, const Rows& values, uint
   return IsSumOfSome(steps, wanted, total, Tail(steps));
 }
 
+std::optional<uint32_t> UnsoundShard(const History& history, const Rows& values, Version reported,
+                                     uint32_t shards) {
+  for (uint32_t shard = 0; shard < shards; ++shard) {
+    Version version = reported;
+    while (!IsBuiltOn(history, version, values, {shard, shards})) {
+      if (++version > history.latest()) return shard;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void RequireSoundPreview(const History& history, const Rows& values, Version reported) {
-  for (uint32_t shard = 0; shard < history.ledger().state().shards(); ++shard) {
-    Version version = reported;
-    while (!IsBuiltOn(history, version, values, shard)) {
-      Require(++version <= history.latest(),
-              "P2: shard {}'s preview is not version {} and unsaved steps, once each: {}", shard,
-              reported, values);
-    }
-  }
+  const uint32_t shards = history.ShardsAt(reported);
+  const std::optional<uint32_t> shard = UnsoundShard(history, values, reported, shards);
+  const uint32_t later = history.ShardsAt(reported + 1);
+  Require(!shard || (later != shards && !UnsoundShard(history, values, reported, later)),
+          "P2: shard {}'s preview is not version {} and unsaved steps, once each: {}",
+          shard.value_or(0), reported, values);
 }
 
 }  // namespace paceline::sim

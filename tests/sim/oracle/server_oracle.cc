@@ -31,7 +31,7 @@ void ServerOracle::OnSend(const Process& from, const Process& to, const Message&
     case pb::Envelope::kReplicaBeat:
       return OnBeat(from, envelope.replica_beat());
     case pb::Envelope::kDirective:
-      return OnDirective(envelope.directive());
+      return OnDirective(to, envelope.directive());
     case pb::Envelope::kInstalment:
       return world_.Count("instalment sent");
     case pb::Envelope::kPreview:
@@ -60,11 +60,12 @@ void ServerOracle::OnStage(const Process& to, const Message& message) {
   if (stage.release()) slices_sent_.erase(slice);
   if (message.payload.empty()) return;
   slices_sent_[slice] = stage.attempt();
-  const std::optional<uint32_t> shard = ShardOf(to.peer());
-  if (!shard) return;
+  if (!replicas_.contains(to.peer())) return;
   const uint64_t digest = DigestOf(message.payload);
   const auto first =
-      slice_digests_.try_emplace({*shard, stage.source(), stage.index()}, digest).first;
+      slice_digests_
+          .try_emplace({replicas_.at(to.peer()).shard, stage.source(), stage.index()}, digest)
+          .first;
   Require(first->second == digest, "slice {} of {} was staged again with other bytes",
           stage.index(), stage.source());
 }
@@ -80,9 +81,14 @@ void ServerOracle::OnReceipt(const Process& from, const pb::Receipt& receipt) {
 void ServerOracle::OnSeal(const Process& to, const Message& message) {
   const Bytes sealed = ManifestIn(message);
   const auto manifest = Parse<pb::Manifest>(sealed);
-  const auto [round, is_new] = rounds_.try_emplace(manifest.round(), Round{manifest, sealed});
+  const auto [layout, shard] = replicas_.at(to.peer()).shard;
+  Require(layout <= layout_, "layout {} got a round before the record named it", layout);
+  const auto [round, is_new] =
+      rounds_.try_emplace(manifest.round(), Round{manifest, sealed, layout});
+  if (is_new && rounds_.contains(manifest.parent()) &&
+      rounds_.at(manifest.parent()).manifest.fence())
+    world_.Count(layout < layout_ ? "fence found after etcd forgot it" : "fence taken over");
   Require(round->second.sealed.text() == sealed.text(), "two rounds have the id {}", round->first);
-  const uint32_t shard = replicas_.at(to.peer()).shard;
   const uint64_t boot = message.envelope.seal().boot();
   Require(round->second.summed_by.try_emplace(shard, boot).first->second == boot,
           "two primaries of shard {} may each make a sum for round {}", shard, round->first);
@@ -120,20 +126,24 @@ void ServerOracle::OnBeat(const Process& from, const pb::ReplicaBeat& beat) {
           from.name());
 }
 
-void ServerOracle::OnDirective(const pb::Directive& directive) {
-  Primary& primary = primaries_[directive.shard()];
+void ServerOracle::OnDirective(const Process& to, const pb::Directive& directive) {
+  const uint32_t layout =
+      replicas_.contains(to.peer()) ? replicas_.at(to.peer()).shard.first : layout_;
+  Primary& primary = primaries_[{layout, directive.shard()}];
   if (directive.stamp() < primary.since) return;
-  if (history_.latest() > 0 && primary.slot != directive.primary()) world_.Count("primary changed");
+  const bool is_first =
+      history_.latest() == (layout == 0 ? 0 : history_.ledger().state().resharded_at());
+  if (!is_first && primary.slot != directive.primary()) world_.Count("primary changed");
   primary = {directive.stamp(), directive.primary()};
 }
 
-void ServerOracle::OnBoot(Peer replica, uint32_t shard) {
-  replicas_[replica] = {.shard = shard, .floor = recorded_};
+void ServerOracle::OnBoot(Peer replica, uint32_t layout, uint32_t shard) {
+  replicas_[replica] = {.shard = {layout, shard}, .floor = recorded_};
 }
 
 std::optional<uint32_t> ServerOracle::ShardOf(Peer replica) const {
   const auto found = replicas_.find(replica);
-  return found == replicas_.end() ? std::nullopt : std::optional(found->second.shard);
+  return found == replicas_.end() ? std::nullopt : std::optional(found->second.shard.second);
 }
 
 void ServerOracle::OnSync(Peer replica, const Payload& record) {
@@ -162,7 +172,9 @@ void ServerOracle::NameKeepers(const std::vector<Round*>& chain) {
 }
 
 // A round is committed once the record names it or a descendant, even if etcd forgets that later.
-void ServerOracle::OnRecord(const pb::CommitRecord& record) {
+void ServerOracle::OnRecord(pb::CommitRecord record) {
+  if (record.slot_map().layout().number() > layout_) FollowLayout(record.slot_map().layout());
+  if (record.slot_map().layout().number() < layout_) record.clear_slot_map();
   if (record.generation() > generation_ && history_.latest() > 0)
     world_.Count("coordinator changed");
   generation_ = record.generation();
@@ -175,6 +187,8 @@ void ServerOracle::OnRecord(const pb::CommitRecord& record) {
   Version version = record.version();
   for (; version > history_.latest(); --version) {
     chain.push_back(&rounds_.at(round));
+    Require(chain.back()->layout == layout_, "P1: layout {} commits after the job has left it",
+            chain.back()->layout);
     round = chain.back()->manifest.parent();
   }
   Require(history_.at(version).round == round, "P1: version {} is both round {} and round {}",
@@ -197,15 +211,47 @@ void ServerOracle::OnRecord(const pb::CommitRecord& record) {
   if (!chain.empty()) RequireSlotsOfLedger(history_.latest());
 }
 
-void ServerOracle::RequireDurable(const Round& round) const {
+// Whatever etcd forgets, a recovery on the old servers must find a fence.
+void ServerOracle::FollowLayout(const pb::Layout& layout) {
+  const auto is_fence = [&](const Round& round) {
+    return round.manifest.fence() && round.manifest.parent() == history_.ledger().round();
+  };
+  const auto is_fenced = [&](const auto& entry) {
+    RoundId id = entry.first;
+    while (id > history_.ledger().round() && !is_fence(rounds_.at(id)))
+      id = rounds_.at(id).manifest.parent();
+    return id > history_.ledger().round() && !ShardWithoutMajority(entry.second);
+  };
+  Require(std::ranges::any_of(rounds_, is_fenced),
+          "the job moved before its old servers were fenced");
+  Require(layout.number() == history_.ledger().state().resharding().layout().number(),
+          "the job moved to layout {}, which it was not moving to", layout.number());
+  history_.Reshard();
+  layout_ = layout.number();
+  first_slot_map_.clear();
+  for (int shard = 0; shard < layout.shards_size(); ++shard) {
+    for (int slot = 0; slot < layout.shards(shard).replicas_size(); ++slot)
+      first_slot_map_[{shard, slot}] = layout.shards(shard).replicas(slot).name();
+  }
+  slot_map_ = first_slot_map_;
+  for (auto& [version, logged] : logged_slot_maps_) logged = history_.ledger().state().slot_map();
+}
+
+std::optional<uint32_t> ServerOracle::ShardWithoutMajority(const Round& round) const {
   std::map<uint32_t, int> leads;
   for (const auto& [slot, name] : slot_map_) {
     leads[slot.first] += round.synced.contains(PeerOfNode(name)) ? 1 : -1;
   }
   for (const auto& [shard, lead] : leads) {
-    Require(lead > 0, "P5: no majority of shard {} has synced version {}", shard,
-            round.manifest.version());
+    if (lead <= 0) return shard;
   }
+  return std::nullopt;
+}
+
+void ServerOracle::RequireDurable(const Round& round) const {
+  const std::optional<uint32_t> shard = ShardWithoutMajority(round);
+  Require(!shard, "P5: no majority of shard {} has synced version {}", shard.value_or(0),
+          round.manifest.version());
 }
 
 SlotMap ServerOracle::HoldersIn(const pb::SlotMap& slot_map) const {

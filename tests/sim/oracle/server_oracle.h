@@ -17,26 +17,30 @@ class ServerOracle {
   ServerOracle(World& world, History& history, SlotMap first_slot_map);
 
   void OnSend(const Process& from, const Process& to, const Message& message);
-  void OnBoot(Peer replica, uint32_t shard);
+  void OnBoot(Peer replica, uint32_t layout, uint32_t shard);
   void OnSync(Peer replica, const Payload& record);
   void OnErase(Peer replica, RoundId round);
-  void OnRecord(const pb::CommitRecord& record);
+  void OnRecord(pb::CommitRecord record);
 
   Version highest_sealed() const { return highest_sealed_; }
   size_t rounds_sealed() const { return rounds_.size(); }
-  size_t PrimarySlot(uint32_t shard) { return primaries_[shard].slot; }
+  size_t PrimarySlot(uint32_t shard) { return primaries_[{layout_, shard}].slot; }
+  // The latest that the commit record has named.
+  uint32_t layout() const { return layout_; }
   // None for a spare that never had one.
   std::optional<uint32_t> ShardOf(Peer replica) const;
   const SlotMap& slot_map() const { return slot_map_; }
 
  private:
+  using ShardOfLayout = std::pair<uint32_t, uint32_t>;
   struct Replica {
-    uint32_t shard = 0;
+    ShardOfLayout shard;
     Version floor = 0;  // The commit record's version when it last started.
   };
   struct Round {
     pb::Manifest manifest;
     Bytes sealed;
+    uint32_t layout = 0;
     std::map<uint32_t, uint64_t> summed_by;  // The boot of a primary, by shard.
     std::set<Peer> synced;
     std::set<Peer> erased;   // And not synced again.
@@ -52,16 +56,19 @@ class ServerOracle {
   void OnReceipt(const Process& from, const pb::Receipt& receipt);
   void OnReadReply(const Process& from, const pb::ReadReply& reply);
   void OnBeat(const Process& from, const pb::ReplicaBeat& beat);
-  void OnDirective(const pb::Directive& directive);
+  void OnDirective(const Process& to, const pb::Directive& directive);
+  void FollowLayout(const pb::Layout& layout);
   SlotMap HoldersIn(const pb::SlotMap& slot_map) const;
   void FollowSlots(const pb::CommitRecord& record, bool commits);
   void RequireSlotsOfLedger(Version version) const;
   void NameKeepers(const std::vector<Round*>& chain);
+  std::optional<uint32_t> ShardWithoutMajority(const Round& round) const;
   void RequireDurable(const Round& round) const;
 
   World& world_;
   History& history_;
-  const SlotMap first_slot_map_;
+  uint32_t layout_ = 0;
+  SlotMap first_slot_map_;  // Of that layout.
   SlotMap slot_map_;
   Stamp slot_map_stamp_ = 0;
   std::set<std::string> sealed_slot_maps_;
@@ -70,11 +77,12 @@ class ServerOracle {
   std::set<std::pair<uint64_t, uint64_t>> records_{{0, 0}};
   std::map<Peer, Replica> replicas_;
   std::map<RoundId, Round> rounds_;
-  std::map<std::pair<uint32_t, Version>, uint64_t> digests_;
-  std::map<uint32_t, Primary> primaries_;
+  std::map<std::pair<ShardOfLayout, Version>, uint64_t> digests_;
+  std::map<ShardOfLayout, Primary> primaries_;
   // The attempt that last carried a slice, by replica, source and index, unless it was released.
   std::map<std::tuple<Peer, uint64_t, int64_t>, uint64_t> slices_sent_;
-  std::map<std::tuple<uint32_t, uint64_t, int64_t>, uint64_t> slice_digests_;  // By shard and key.
+  std::map<std::tuple<ShardOfLayout, uint64_t, int64_t>, uint64_t>
+      slice_digests_;  // By shard and key.
   Version recorded_ = 0;
   Version highest_sealed_ = 0;
   uint64_t generation_ = 0;

@@ -1,6 +1,7 @@
 #include "sim/search/faults.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "sim/job/zone_cut.h"
 
@@ -16,8 +17,7 @@ Faults::Faults(Cluster& cluster)
       world_(cluster.world()),
       random_(world_.random()),
       longest_(random_.OneOf<Duration>({1s, 4s, 8s})),
-      spares_workers_(random_.OneIn(5)),
-      amnesia_(cluster.plan().shards) {
+      spares_workers_(random_.OneIn(5)) {
   const bool disks_forget = cluster.plan().replicas > 1 && !random_.OneIn(3);
   const auto forgetting = disks_forget ? &Faults::DamageDisk : &Faults::RollBackEtcd;
   const auto draw_from = [&](std::initializer_list<void (Faults::*)()> kinds) {
@@ -60,7 +60,7 @@ void Faults::Alternate(const std::function<void(bool)>& set_harm, Duration harme
 
 // ---- Processes
 
-uint32_t Faults::AnyShard() { return random_.Below(cluster_.plan().shards); }
+uint32_t Faults::AnyShard() { return random_.Below(cluster_.shards()); }
 
 ReplicaProcess& Faults::AnyReplica() {
   if (random_.OneIn(3)) return cluster_.Primary(AnyShard());
@@ -280,7 +280,7 @@ void Faults::DamageDisk() {
   ReplicaProcess& replica = AnyReplica();
   const std::optional<uint32_t> shard = cluster_.server_oracle().ShardOf(replica.peer());
   if (!shard) return;
-  Amnesia& amnesia = amnesia_[*shard];
+  Amnesia& amnesia = amnesia_[{replica.layout(), *shard}];
   auto& disk = replica.disk().contents();
   auto& old_disk = old_disks_[&replica];
   if (random_.OneIn(4) || (amnesia.replica != &replica && !Recovered(amnesia))) {
@@ -345,7 +345,7 @@ void Faults::PutBackEtcd() {
   }
   RollBackEtcd();
   if (random_.OneIn(2)) DamageDisk();
-  if (!std::ranges::all_of(amnesia_, std::bind_front(&Faults::Recovered, this)))
+  if (!std::ranges::all_of(std::views::values(amnesia_), std::bind_front(&Faults::Recovered, this)))
     world_.Count("old record beside a lost disk");
 }
 
@@ -394,8 +394,8 @@ const Worker* Faults::CutOneLink() {
 
 std::vector<Process*> Faults::BreakMinority() {
   std::vector<Process*> lost;
-  for (const Amnesia& amnesia : amnesia_) {
-    const auto shard = static_cast<uint32_t>(&amnesia - amnesia_.data());
+  for (uint32_t shard = 0; shard < cluster_.shards(); ++shard) {
+    const Amnesia& amnesia = amnesia_[{cluster_.server_oracle().layout(), shard}];
     if (cluster_.plan().replicas == 1 || random_.OneIn(4)) continue;
     // A replica that has forgotten is the shard's one failure already.
     lost.push_back(Recovered(amnesia) ? &cluster_.Backup(shard, random_.Below(2))
@@ -425,7 +425,7 @@ void Faults::GoOnIfRecordIsUnproved(const std::vector<Process*>& lost) {
   if (etcd.life() != 0 && etcd.record().provenance().life() == etcd.life()) return;
   // The replicas that are left prove it too, unless one has only just been started.
   bool is_witnessed = latest > 0 && etcd.record().version() >= latest;
-  for (uint32_t shard = 0; shard < cluster_.plan().shards; ++shard) {
+  for (uint32_t shard = 0; shard < cluster_.shards(); ++shard) {
     for (size_t slot = 0; slot < cluster_.plan().replicas; ++slot) {
       const ReplicaProcess& replica = cluster_.replica(shard, slot);
       if (!replica.IsWitness() && std::ranges::count(lost, &replica) == 0) is_witnessed = false;

@@ -84,7 +84,7 @@ class Faults {
   std::vector<void (Faults::*)()> kinds_;
   Duration longest_;
   bool spares_workers_;
-  std::vector<Amnesia> amnesia_;
+  std::map<std::pair<uint32_t, uint32_t>, Amnesia> amnesia_;  // By layout and shard.
   std::map<const Process*, SimulatedDisk::Contents> old_disks_;
   bool healed_ = false;
 };

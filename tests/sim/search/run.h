@@ -19,6 +19,8 @@ struct Findings {
 constexpr uint64_t kFirstSeedWithBarriers = 1'000'000'000;
 // From this one on, they make their calls in any legal order.
 constexpr uint64_t kFirstWanderingSeed = 2'000'000'000;
+// From this one on, the job is resharded too. Its workers are of any of those kinds.
+constexpr uint64_t kFirstReshardingSeed = 3'000'000'000;
 
 // One random job under random faults. The same seed always gives the same run.
 Findings RunSeed(uint64_t seed, std::ostream* trace = nullptr);

@@ -9,6 +9,7 @@ namespace paceline::sim {
 std::vector<RoundId> RoundsIn(const Payload& record) {
   std::vector<RoundId> ids;
   const auto entry = Parse<pb::LogEntry>(record.at(0));
+  if (entry.has_patch()) return ids;
   for (const RoundPtr& round : DecodeRounds(entry.rounds(), std::span(record).subspan(1))) {
     ids.push_back(round->id());
   }

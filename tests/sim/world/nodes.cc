@@ -66,6 +66,7 @@ void ReplicaProcess::ResetSlowness() {
 }
 
 void ReplicaProcess::Boot() {
+  if (retired_) return After(0s, [this] { Kill(); });
   if (is_spare_) {
     if (!disk_.contents().shard) return;
     config_.shard.index = *disk_.contents().shard;
@@ -74,6 +75,12 @@ void ReplicaProcess::Boot() {
   on_boot_(config_.shard.index);
   replica_.emplace(config_, *this, disk_);
   replica_->SetCapacity(capacity_);
+}
+
+void ReplicaProcess::Retire() {
+  retired_ = true;
+  Kill();
+  disk_.contents() = {};
 }
 
 void ReplicaProcess::set_capacity(pb::Capacity capacity) {
@@ -101,7 +108,7 @@ void ReplicaProcess::OnMessage(Sender from, Message message) {
   if (replica_) {
     UnpackKeys(message);
     if (replica_->Screen(from, message)) replica_->OnMessage(from, std::move(message));
-  } else if (message.envelope.has_assignment()) {
+  } else if (message.envelope.has_assignment() && !retired_) {
     disk_.contents().shard = message.envelope.assignment().shard();
     Boot();
   }
@@ -113,6 +120,7 @@ bool ReplicaProcess::MayDoubtItsHistory() {
   const Version applied = Report().applied_version();
   for (const auto& record : disk_.contents().log) {
     const auto entry = Parse<pb::LogEntry>(record.parts.at(0));
+    if (entry.has_patch()) continue;
     for (const auto& round : DecodeRounds(entry.rounds(), std::span(record.parts).subspan(1))) {
       if (round->version() > applied && !forgetting_(*round)) return true;
     }
@@ -121,6 +129,7 @@ bool ReplicaProcess::MayDoubtItsHistory() {
 }
 
 void ReplicaProcess::OnTick() {
+  if (retired_) return;
   if (forgetting_ && Report().caught_up()) forgetting_ = nullptr;
   if (replica_ && replica_->diverged()) {
     Require(MayDoubtItsHistory(), "{} takes its history for a lost one", name());

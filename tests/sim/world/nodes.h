@@ -72,6 +72,9 @@ class ReplicaProcess : public Hosted<ReplicaHost> {
 
   pb::ReplicaBeat Report() const { return replica_ ? replica_->Report() : pb::ReplicaBeat(); }
   bool IsWitness() const { return replica_ && replica_->IsWitness(); }
+  uint32_t layout() const { return config_.node.layout(); }
+  // For good, with its disk.
+  void Retire();
   // It holds after restarts too.
   void set_capacity(pb::Capacity capacity);
   // From its next start on.
@@ -121,6 +124,7 @@ class ReplicaProcess : public Hosted<ReplicaHost> {
   SimulatedDisk disk_;
   pb::Capacity capacity_;
   bool memory_is_full_ = false;
+  bool retired_ = false;
   IsCommitted forgetting_;
   std::optional<Replica> replica_;
   std::array<LaneState, static_cast<size_t>(Lane::kSnapshot) + 1> lanes_;

@@ -4,8 +4,8 @@
 
 namespace paceline {
 
-ArchiveLookup::ArchiveLookup(Reader& reader, uint32_t shards, ArchiveKey key, Version absent_at)
-    : reader_(reader), shards_(shards), key_(key), absent_at_(absent_at) {
+ArchiveLookup::ArchiveLookup(Reader& reader, ArchiveKey key, Version absent_at)
+    : reader_(reader), key_(key), absent_at_(absent_at) {
   Read();
 }
 
@@ -13,7 +13,7 @@ void ArchiveLookup::Read() {
   std::vector<uint64_t> keys(rows_);
   std::iota(keys.begin(), keys.end(), key_);
   const TableKeys wanted{&ArchiveSpec(), keys};
-  const ReadPlan& plan = plan_.emplace(std::span(&wanted, 1), shards_);
+  const ReadPlan& plan = plan_.emplace(std::span(&wanted, 1), reader_.ShardsAt(0));
   read_ = reader_.Start(plan.queries(), /*member=*/0, /*clock=*/std::nullopt, absent_at_);
 }
 
@@ -24,7 +24,7 @@ bool ArchiveLookup::Advance() {
   const std::optional<ReadResult> result = reader_.Take(read_);
   if (!result) return false;
   read_ = 0;
-  if (!result->error.empty()) return false;  // A restore is under way.
+  if (!result->error.empty()) return false;  // A restore is under way, or the job has moved.
   const Bytes rows = plan_.value().Assemble(result->answers).at(0);
   if (const size_t needed = RowsOfEntry(rows.As<float>()); needed > rows_) {
     rows_ = needed;

@@ -13,7 +13,7 @@ namespace paceline {
 class ArchiveLookup {
  public:
   // The ledger lacked the entry's name at `absent_at`.
-  ArchiveLookup(Reader& reader, uint32_t shards, ArchiveKey key, Version absent_at);
+  ArchiveLookup(Reader& reader, ArchiveKey key, Version absent_at);
   ArchiveLookup(const ArchiveLookup&) = delete;
   ArchiveLookup& operator=(const ArchiveLookup&) = delete;
 
@@ -34,7 +34,6 @@ class ArchiveLookup {
   void Read();
 
   Reader& reader_;
-  uint32_t shards_;
   ArchiveKey key_;
   Version absent_at_;
   size_t rows_ = 1;

@@ -76,6 +76,8 @@ void CommandQueue::Start(Pending pending) {
   const uint64_t id = pending.id;
   pb::Command& command = pending.command;
   if (!pending.upload.empty()) {
+    if (pending.upload.size() != job_.shards)
+      pending.upload = stager_.Recut(pending.upload, TableOfUpload(command));
     command.set_has_upload(true);
     command.set_untouched(UntouchedBy(pending.upload, job_.shards));
     if (command.has_assign()) {
@@ -148,6 +150,14 @@ bool CommandQueue::HasSupersededWrite() const {
   });
 }
 
+void CommandQueue::OnLayout(uint32_t shards_before) {
+  for (auto& [sequence, pending] : pending_) {
+    pb::Command& command = pending.command;
+    if (command.has_upload())
+      command.set_untouched(UntouchedOnceRecut(command.untouched(), shards_before, job_.shards));
+  }
+}
+
 void CommandQueue::Tick(Time now) {
   if (abandoned_ && now - abandoned_->since > timing::kRepeatWindow) Supersede();
 }
@@ -164,7 +174,7 @@ bool CommandQueue::OnOutcome(const pb::Outcome& outcome) {
   stager_.Remove({job_.session, outcome.sequence()});
   if (outcome.has_absent_at()) {
     pending.lookup = std::make_unique<ArchiveLookup>(
-        reader_, job_.shards, KeyOfPass(pending.command.join_pass().name()), outcome.absent_at());
+        reader_, KeyOfPass(pending.command.join_pass().name()), outcome.absent_at());
     looking_up_.push_back(std::move(pending));
     return false;
   }

@@ -48,6 +48,8 @@ class CommandQueue {
   void OnReceipts();
   // True if a command has come back from the archive, and should be sent again.
   bool AdvanceLookups();
+  // The job had so many shards before.
+  void OnLayout(uint32_t shards_before);
   void Tick(Time now);
   void FillBeat(pb::ClientBeat& beat);
 

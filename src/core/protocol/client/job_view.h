@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/model/table_spec.h"
 #include "core/protocol/wire/message.h"
 
 namespace paceline {
@@ -13,7 +14,8 @@ constexpr size_t kSmallPayloadBytes = size_t{24} << 10;
 // What a client has learned of the job. The session keeps it up to date, and its parts read it.
 struct JobView {
   Peer session = 0;
-  uint32_t shards = 1;
+  uint32_t shards = 1;  // The job file's, until a placement says.
+  const Catalog* catalog = nullptr;
   pb::LedgerView ledger;
   pb::Placement placement;
   std::vector<std::vector<Peer>> replicas;  // The placement's nodes, shard by shard.

@@ -32,7 +32,7 @@ bool OwnRecord::Complete(pb::LedgerView& view) {
   if (!recollection_ || recollection_->absent_at() < view.forgotten_since()) {
     if (lookup_) return false;
     if (!default_name_) {
-      lookup_.emplace(reader_, job_.shards, KeyOfWorker(name_), view.version());
+      lookup_.emplace(reader_, KeyOfWorker(name_), view.version());
       return false;
     }
     // Nobody else uses a default name, so the archive can only tell how this worker's last turn
@@ -65,7 +65,7 @@ bool OwnRecord::Advance() {
 
 void OwnRecord::LookUpMember(size_t index, Version absent_at) {
   sought_ = index;
-  lookup_.emplace(reader_, job_.shards, KeyOfDefaultName(members_[index]), absent_at);
+  lookup_.emplace(reader_, KeyOfDefaultName(members_[index]), absent_at);
 }
 
 void OwnRecord::Recollect(Version absent_at, std::optional<pb::WorkerRecord> found) {

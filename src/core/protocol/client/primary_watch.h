@@ -13,6 +13,7 @@ class PrimaryWatch {
  public:
   PrimaryWatch(Host& host, uint32_t shards) : host_(host), primaries_(shards) {}
 
+  void Restart(uint32_t shards) { primaries_.assign(shards, {}); }
   void OnNewTerm(uint32_t shard, Peer peer);
   void OnAsked(uint32_t shard);
   void OnAnswer(uint32_t shard);

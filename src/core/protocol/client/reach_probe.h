@@ -15,6 +15,7 @@ class ReachProbe {
  public:
   ReachProbe(Host& host, const JobView& job) : host_(host), job_(job) {}
 
+  void OnLayout() { doubts_.clear(); }
   void OnReceipt(Peer from);
   // Pings what is due, and adds what has not answered to the beat, which names the silent shards.
   void Probe(pb::ClientBeat& beat);

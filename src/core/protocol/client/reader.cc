@@ -1,10 +1,13 @@
 #include "core/protocol/client/reader.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "core/model/listing.h"
 #include "core/protocol/flow/rank.h"
+#include "core/protocol/timing/resharding.h"
 #include "core/protocol/timing/staging.h"
 #include "core/protocol/wire/packed_keys.h"
 
@@ -18,7 +21,16 @@ size_t AnswerBytes(const Payload& query) {
   return bytes;
 }
 
+ReadResult Moved() { return {.error = "the job has moved to other shards", .moved = true}; }
+
 }  // namespace
+
+struct Reader::Former {
+  Former(JobView before, Host& host) : job(std::move(before)), reader(host, job) {}
+
+  JobView job;
+  Reader reader;
+};
 
 Reader::Reader(Host& host, const JobView& job)
     : host_(host),
@@ -26,6 +38,18 @@ Reader::Reader(Host& host, const JobView& job)
       choice_(host, job),
       window_(kFewestClientTransfers),
       served_before_(job.shards) {}
+
+Reader::~Reader() = default;
+
+// The first view of the new layout may have no ledger.
+bool Reader::IsFormer(Version pinned) const {
+  return pinned != 0 && former_ &&
+         pinned <= std::max(former_->job.ledger.version(), job_.ledger.resharded_at());
+}
+
+uint32_t Reader::ShardsAt(Version pinned) const {
+  return IsFormer(pinned) ? former_->job.shards : job_.shards;
+}
 
 uint64_t Reader::Start(std::vector<Payload> queries, MemberId member, std::optional<Clock> clock,
                        Version at_least, Version pinned) {
@@ -38,6 +62,15 @@ uint64_t Reader::Start(std::vector<Payload> queries, MemberId member, std::optio
 }
 
 uint64_t Reader::Start(std::vector<Payload> queries, pb::ReadRequest request) {
+  if (queries.size() != ShardsAt(request.pinned())) {
+    ended_[++last_id_] = Moved();
+    return last_id_;
+  }
+  if (IsFormer(request.pinned())) {
+    request.set_seen_version(request.pinned());
+    former_->reader.last_id_ = last_id_++;
+    return former_->reader.Start(std::move(queries), std::move(request));
+  }
   Read& read = reads_[++last_id_];
   read.request = std::move(request);
   read.request.set_id(last_id_);
@@ -65,15 +98,26 @@ uint64_t Reader::Start(std::vector<Payload> queries, pb::ReadRequest request) {
 
 std::optional<ReadResult> Reader::Take(uint64_t id) {
   const auto found = reads_.find(id);
-  if (found == reads_.end() || found->second.unanswered > 0) return std::nullopt;
+  if (found == reads_.end()) {
+    if (auto ended = ended_.extract(id)) return std::move(ended.mapped());
+    return former_ ? former_->reader.Take(id) : std::nullopt;
+  }
+  if (found->second.unanswered > 0) return std::nullopt;
   return std::move(reads_.extract(found).mapped().result);
 }
 
 void Reader::Cancel(uint64_t id) {
+  ended_.erase(id);
+  if (former_) former_->reader.Cancel(id);
   auto node = reads_.extract(id);
   if (node.empty() || !node.mapped().has_large) return;
   for (uint32_t shard = 0; shard < job_.shards; ++shard) EndTurns(node.mapped(), shard, {});
   FillWindow();
+}
+
+void Reader::SetPlaces(uint64_t id, Places places) {
+  if (const auto found = reads_.find(id); found != reads_.end())
+    found->second.places = std::move(places);
 }
 
 std::vector<Buffer> Reader::TakePlaces(const pb::ReadReply& reply) {
@@ -185,6 +229,9 @@ bool Reader::SeekSnapshot(Read& read, uint32_t shard, size_t lacking_slot) {
 bool Reader::OnReply(Peer from, Message message) {
   const pb::ReadReply& reply = message.envelope.read_reply();
   const uint32_t shard = reply.shard();
+  if (former_ && shard < former_->job.shards &&
+      std::ranges::count(former_->job.replicas[shard], from) > 0)
+    return former_->reader.OnReply(from, std::move(message));
   if (shard >= job_.replicas.size()) return false;
   const size_t slot = std::ranges::find(job_.replicas[shard], from) - job_.replicas[shard].begin();
   if (slot == job_.replicas[shard].size()) return false;  // It may answer another shard's query.
@@ -252,6 +299,20 @@ bool Reader::OnAnswer(Read& read, size_t slot, Message message) {
   return true;
 }
 
+void Reader::EndAll(std::map<uint64_t, ReadResult>& ended) {
+  for (auto& [id, read] : std::exchange(reads_, {}))
+    ended[id] = read.unanswered == 0 ? std::move(read.result) : Moved();
+}
+
+void Reader::OnLayout(JobView before, Host& unfenced) {
+  EndAll(ended_);
+  if (former_) former_->reader.EndAll(ended_);
+  former_ =
+      before.replicas.empty() ? nullptr : std::make_unique<Former>(std::move(before), unfenced);
+  choice_.OnLayout();
+  served_before_.assign(job_.shards, 0);
+}
+
 void Reader::OnPlacement() {
   // A new coordinator cannot say who was away before its time.
   const uint64_t generation = GenerationOf(job_.placement.epoch());
@@ -274,6 +335,7 @@ void Reader::OnPlacement() {
 }
 
 void Reader::OnDisconnect(Peer peer) {
+  if (former_) former_->reader.OnDisconnect(peer);
   for (auto& [id, read] : reads_) {
     for (uint32_t shard = 0; shard < job_.shards; ++shard) {
       const Ask& ask = read.asks[shard];
@@ -296,9 +358,31 @@ void Reader::FollowRollback() {
   }
 }
 
+// No coordinator would bring those servers back, or say that they are gone.
+void Reader::TickFormer() {
+  Reader& former = former_->reader;
+  former.Tick();
+  if (former.Downloading()) return;
+  std::erase_if(former.reads_, [&](const auto& entry) {
+    const auto& [id, read] = entry;
+    if (read.unanswered == 0 ||
+        host_.Now() - std::max(read.started, read.last_answer) < timing::kFormerServersSilence)
+      return false;
+    pb::ReadReply reply;
+    reply.set_lost(true);
+    reply.set_error(
+        fmt::format("the snapshot of version {} is lost: the job has moved to other shards, and "
+                    "its old servers do not answer. Take another",
+                    read.request.pinned()));
+    ended_[id] = {.replies = {reply}, .error = reply.error()};
+    return true;
+  });
+}
+
 void Reader::Tick() {
   const Time now = host_.Now();
   choice_.Tick();
+  if (former_ && !former_->reader.reads_.empty()) TickFormer();
   for (auto& [id, read] : reads_) {
     for (uint32_t shard = 0; read.unanswered > 0 && shard < job_.shards; ++shard) {
       Ask& ask = read.asks[shard];

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,6 +20,7 @@ struct ReadResult {
   std::vector<std::optional<pb::ReadReply>> replies;
   std::vector<Payload> answers;
   std::string error;
+  bool moved = false;  // The error is that the job has other shards now. Plan the read again.
 };
 
 // Sends each read to one replica a shard, and to the next if that one shows no progress. It asks
@@ -26,6 +28,10 @@ struct ReadResult {
 class Reader {
  public:
   Reader(Host& host, const JobView& job);
+  ~Reader();
+
+  // For how many shards to cut a read of that pinned version, or with 0 of the present.
+  uint32_t ShardsAt(Version pinned) const;
 
   uint64_t Start(std::vector<Payload> queries, MemberId member, std::optional<Clock> clock,
                  Version at_least, Version pinned = 0);
@@ -33,11 +39,14 @@ class Reader {
   std::optional<ReadResult> Take(uint64_t id);
   void Cancel(uint64_t id);
   // Where the answers should arrive. Of a shard's replicas, only the first to answer gets them.
-  void SetPlaces(uint64_t id, Places places) { reads_.at(id).places = std::move(places); }
+  void SetPlaces(uint64_t id, Places places);
   std::vector<Buffer> TakePlaces(const pb::ReadReply& reply);
 
   // True if it completed a read.
   bool OnReply(Peer from, Message message);
+  // The job has other servers. Snapshots stay with those `before`, which know nothing of its later
+  // history, and so are reached by a host that does not name it. Call it before OnPlacement.
+  void OnLayout(JobView before, Host& unfenced);
   void OnPlacement();
   // Call with each newer ledger.
   void FollowRollback();
@@ -77,6 +86,11 @@ class Reader {
     ReadResult result;
   };
 
+  struct Former;
+
+  bool IsFormer(Version pinned) const;
+  void TickFormer();
+  void EndAll(std::map<uint64_t, ReadResult>& ended);
   bool IsLarge(const Ask& ask) const { return ask.bytes > job_.turn_free_bytes; }
   void FillWindow();
   Time HedgeTime(const Read& read, uint32_t shard) const;
@@ -97,6 +111,8 @@ class Reader {
   size_t open_bytes_ = 0;                // As of the last FillWindow.
   std::vector<uint32_t> served_before_;  // Each shard's serving bits in the last placement.
   std::map<uint64_t, Read> reads_;
+  std::map<uint64_t, ReadResult> ended_;  // At a change of layout.
+  std::unique_ptr<Former> former_;
   uint64_t generation_ = 0;  // Of the last placement.
   Version rolled_back_at_ = 0;
   uint64_t last_id_ = 0;

@@ -18,6 +18,7 @@ class ReplicaChoice {
   // `lacking` has a bit for each slot that is known not to have what is read.
   size_t After(uint32_t shard, size_t slot, uint32_t lacking) const;
 
+  void OnLayout() { shards_.assign(job_.shards, {}); }
   void OnReply(uint32_t shard, size_t slot, bool available);
   void OnSilence(uint32_t shard, size_t slot);
   void Tick();

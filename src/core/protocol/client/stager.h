@@ -28,6 +28,9 @@ class Stager {
   // `seen_version` is when the slices were made, if not just now.
   void Add(Key key, std::vector<Payload> slices, std::optional<pb::TableSpec> declares = {},
            Version seen_version = 0);
+  // For the shards that the job has now.
+  std::vector<Payload> Recut(std::span<const Payload> upload,
+                             const std::optional<pb::TableSpec>& declares) const;
   // Call it before Add, which then takes the rest.
   void AddUrgent(Key key, UrgentPart part, Version seen_version);
   void Remove(Key key);
@@ -41,6 +44,8 @@ class Stager {
   // its silence.
   bool OnReceipt(Peer from, const pb::Receipt& receipt);
   void OnGrant(uint64_t item);
+  // The job has other servers. Call it before OnPlacement.
+  void OnLayout();
   void OnPlacement();
   void OnDisconnect(Peer peer);
   void Tick();

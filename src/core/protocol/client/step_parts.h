@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/model/recut.h"
 #include "core/protocol/wire/message.h"
 
 namespace paceline {
@@ -19,6 +20,13 @@ struct StepParts {
   UrgentPart urgent;
   std::vector<Payload> rest;  // One slice a shard, or none.
 
+  // Unless they are cut for so many already.
+  void Recut(uint32_t shards, const Catalog* catalog) {
+    for (std::vector<Payload>* slices : {&urgent.slices, &rest}) {
+      if (!slices->empty() && slices->size() != shards)
+        *slices = RecutPush(*slices, shards, *catalog);
+    }
+  }
   std::vector<Payload> AllSlices() const {
     std::vector<Payload> slices = rest;
     slices.insert(slices.end(), urgent.slices.begin(), urgent.slices.end());

@@ -21,6 +21,14 @@ pb::Status::Replica Describe(const ReplicaRoster& roster, const ReplicaRoster::S
   return replica;
 }
 
+// The servers of other layouts go on greeting the coordinators.
+std::optional<uint32_t> LayoutOfSender(const pb::Envelope& envelope) {
+  if (envelope.has_replica_beat()) return envelope.replica_beat().node().layout();
+  if (envelope.has_hello()) return envelope.hello().layout();
+  if (envelope.has_spare_offer()) return envelope.spare_offer().layout();
+  return std::nullopt;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(CoordinatorConfig config, CoordinatorHost& host)
@@ -122,7 +130,11 @@ void Coordinator::OnReplicaBeat(Peer from, pb::ReplicaBeat beat) {
 
 void Coordinator::OnNodeMessage(Peer from, Message& message) {
   pb::Envelope& envelope = message.envelope;
+  if (LayoutOfSender(envelope).value_or(config_.layout) != config_.layout) return;
   switch (envelope.body_case()) {
+    case pb::Envelope::kFilled:
+      if (sequencer_) sequencer_->OnFilled(from, envelope.filled());
+      return;
     case pb::Envelope::kReplicaBeat:
       return OnReplicaBeat(from, std::move(*envelope.mutable_replica_beat()));
     case pb::Envelope::kHello:
@@ -194,7 +206,27 @@ void Coordinator::Resign(uint64_t generation_seen) {
   FollowGeneration();
 }
 
+// A generation has one layout, so the holder begins another.
+void Coordinator::FollowLayout() {
+  const pb::Layout& recorded = keeper_.record().slot_map().layout();
+  if (recorded.number() <= config_.layout || recorded.shards().empty()) return;
+  host_.Log(fmt::format("the job has {} shards now", recorded.shards_size()));
+  sequencer_.reset();
+  recovery_.reset();
+  const bool is_listed = config_.next_layout.number() == recorded.number() &&
+                         config_.next_layout.shards_size() == recorded.shards_size();
+  const pb::Layout& layout = is_listed ? config_.next_layout : recorded;
+  config_.layout = layout.number();
+  config_.shards.clear();
+  for (const pb::Layout::Shard& shard : layout.shards())
+    config_.shards.emplace_back(shard.replicas().begin(), shard.replicas().end());
+  config_.spares.assign(layout.spares().begin(), layout.spares().end());
+  roster_.ForgetAll();
+  keeper_.Resign(keeper_.record().generation());
+}
+
 void Coordinator::FollowGeneration() {
+  FollowLayout();
   if (recovery_ && recovery_->refused_by() != 0) keeper_.Resign(recovery_->refused_by());
   if (generation_ != keeper_.generation()) {
     if (generation_ != 0) host_.Log(fmt::format("generation {} is over", generation_));
@@ -222,6 +254,7 @@ void Coordinator::FollowGeneration() {
 pb::Status Coordinator::Status(const pb::StatusRequest& request) const {
   pb::Status status;
   status.set_coordinator(config_.name);
+  status.set_layout(config_.layout);
   status.set_active(generation_ != 0);
   status.set_generation(keeper_.record().generation());
   status.set_version(keeper_.record().version());

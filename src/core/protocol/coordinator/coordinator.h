@@ -41,8 +41,9 @@ class Coordinator {
   void OnRecordChanged();
   void Resign(uint64_t generation_seen);
   void FollowGeneration();
+  void FollowLayout();
 
-  const CoordinatorConfig config_;
+  CoordinatorConfig config_;  // With the servers of the latest layout that it has known.
   CoordinatorHost& host_;
   ReplicaRoster roster_;
   Hearing hearing_{host_, roster_};

@@ -57,6 +57,8 @@ struct CoordinatorConfig {
   bool in_memory = false;  // Replicas write their disks only as they stop.
   BoundRange initial_bound = 3;
   pb::Settings initial_settings;  // Fields that are not set take their defaults.
+  uint32_t layout = 0;            // Of those servers. The commit record may name a later one.
+  pb::Layout next_layout;         // If the job file lists one, whose addresses then count.
 };
 
 }  // namespace paceline

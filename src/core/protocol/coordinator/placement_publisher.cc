@@ -20,6 +20,7 @@ void PlacementPublisher::Review(uint32_t shard) {
 void PlacementPublisher::Publish(Stamp epoch) {
   pb::Placement placement;
   placement.set_epoch(epoch_ = epoch);
+  placement.set_layout(roster_.layout());
   for (uint32_t index = 0; index < roster_.shards(); ++index) {
     pb::Placement::Shard& shard = *placement.add_shards();
     shard.set_primary(primaries_.of(index).value_or(0));

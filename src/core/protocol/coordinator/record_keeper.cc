@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/protocol/coordinator/replica_roster.h"
+#include "core/protocol/ledger/resharding.h"
 #include "core/protocol/wire/fleet_size.h"
 
 namespace paceline {
@@ -183,6 +184,8 @@ void RecordKeeper::Learn(std::string value) {
         fmt::format("the commit record in etcd has format {}, and this release reads 1 to {}",
                     record_.format(), kFormat));
   }
+  // etcd has forgotten a reshard. The new servers' ledger has their slot map.
+  if (record_.slot_map().layout().number() < config_.layout) record_.clear_slot_map();
   if (value != value_) writes_seen_ = std::min(writes_seen_ + 1, kWritesOfTheLiving);
   value_ = std::move(value);
   if (record_.generation() != generation_before) {
@@ -225,6 +228,7 @@ void RecordKeeper::Assign(Assignments assignments) {
     entry.set_slots(static_cast<uint32_t>(config_.shards[0].size()));
   }
   *slot_map_.mutable_assignments() = std::move(assignments);
+  if (config_.layout != 0) slot_map_.mutable_layout()->set_number(config_.layout);
   Restamp(before);
 }
 
@@ -232,6 +236,11 @@ void RecordKeeper::Release(Releases releases) {
   const std::string before = slot_map_.SerializeAsString();
   *slot_map_.mutable_releases() = std::move(releases);
   Restamp(before);
+}
+
+void RecordKeeper::MoveTo(const pb::LedgerState& ledger) {
+  MoveSlotMap(ledger.resharding().layout(), ledger.resharding().copy().round(), slot_map_);
+  RequestConfirmation();
 }
 
 void RecordKeeper::Restamp(const std::string& slot_map_before) {

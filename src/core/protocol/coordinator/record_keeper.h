@@ -68,6 +68,8 @@ class RecordKeeper {
   void Release(Releases releases);
   const Successions& successions() const { return successions_; }
   void Add(pb::Succession succession) { *successions_.Add() = std::move(succession); }
+  // Names the layout that the ledger is moving to, with the commit as it is.
+  void MoveTo(const pb::LedgerState& ledger);
   // Puts back the commit and the slot map that `record` has, and etcd has forgotten.
   void Reinstate(const pb::CommitRecord& record);
   bool Reinstating() const { return !Confirmed(reinstatement_); }

@@ -76,6 +76,15 @@ ReplicaRoster::ReplicaRoster(const CoordinatorConfig& config, Host& host)
   Reassign();
 }
 
+void ReplicaRoster::ForgetAll() {
+  slot_map_.Clear();
+  spares_.clear();
+  slots_.assign(config_.shards.size(), {});
+  started_ = host_.Now();
+  greeted_ = {};
+  Reassign();
+}
+
 bool ReplicaRoster::Follow(const pb::CommitRecord& record) {
   if (std::exchange(generation_, record.generation()) != generation_) holder_heard_.reset();
   const auto same = [](const pb::Assignment& a, const pb::Assignment& b) {

@@ -99,6 +99,10 @@ class ReplicaRoster {
   std::optional<uint32_t> SlotOnOffer(uint32_t shard) const;
   const std::map<std::string, Spare>& spares() const { return spares_; }
 
+  uint32_t layout() const { return config_.layout; }
+  // Call when the configuration has got other servers.
+  void ForgetAll();
+
   // When any replica last beat. Since then this process may have been deaf.
   Time last_heard() const { return last_heard_; }
   // The latest time since which a majority of every shard has beaten.

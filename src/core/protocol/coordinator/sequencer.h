@@ -13,6 +13,7 @@
 #include "core/protocol/coordinator/outsiders.h"
 #include "core/protocol/coordinator/quorum.h"
 #include "core/protocol/coordinator/release_watch.h"
+#include "core/protocol/coordinator/resharder.h"
 #include "core/protocol/coordinator/round_savings.h"
 #include "core/protocol/coordinator/shard_director.h"
 #include "core/protocol/coordinator/slot_planner.h"
@@ -32,6 +33,7 @@ class Sequencer {
 
   void OnClientBeat(Sender from, pb::Envelope envelope, Peer via = 0);
   void OnReplicaBeat(ReplicaRoster::Position at);
+  void OnFilled(Peer from, const pb::Filled& filled);
   void OnSeenSending(Peer peer) { clients_.OnSeenSending(peer); }
   void OnStandbyBeat(Peer from) { exposure_.OnStandbyBeat(from); }
   void OnRecordChanged();
@@ -82,6 +84,7 @@ class Sequencer {
   bool has_committed_ = false;
   std::optional<pb::Manifest> sealed_;
   bool swapping_ = false;
+  bool handing_over_ = false;  // To the next layout. It does nothing more.
   RoundId last_round_with_steps_ = 0;
 
   EventLog event_log_;
@@ -97,6 +100,7 @@ class Sequencer {
   Inquirer inquirer_;
   Quorum quorum_;
   BoundTuner tuner_{tip_, clients_};
+  Resharder resharder_{host_, roster_, tip_};
   FreshnessGauge freshness_;
   absl::flat_hash_map<TableId, double> last_rates_;  // With the steps' schedules.
   Announcer announcer_;

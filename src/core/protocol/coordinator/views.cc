@@ -37,6 +37,7 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
   view.set_replacing(state.replacing());
   view.set_restoring(ledger.restoring());
   view.set_reshaped_at(state.reshaped_at());
+  view.set_resharded_at(state.resharded_at());
   if (beat.catalog_version() < state.catalog_version()) {
     for (const uint32_t number : ledger.TablesChangedAfter(beat.catalog_version())) {
       pb::TableRecord& table = *view.add_changed_tables() = state.tables(static_cast<int>(number));

@@ -133,13 +133,21 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
       state_.mutable_promotion()->set_unix_millis(unix_millis_);
       return note("promotion", fmt::format("promoted version {}, in {}",
                                            command.promote().version(), command.promote().path()));
+    case pb::Command::kReshard:
+      if (!BeginReshard(command.reshard())) return;
+      return note("reshard", fmt::format("began to move the job from {} shards to {}",
+                                         state_.shards(), command.reshard().shards_size()));
+    case pb::Command::kAbandonReshard:
+      if (!AbandonReshard(command.abandon_reshard())) return;
+      return note("reshard", "abandoned the reshard");
     case pb::Command::kCheckpoint:
       effect.checkpoint = true;
       return note("checkpoint", "began a checkpoint");
     case pb::Command::kPin:
       NoteTablesChangedBy(effect);
       outcome.set_pinned(RunPinRequest(*state_.mutable_pins(), Narrow(command.pin(), state_),
-                                       {command.session(), command.sequence()}, MomentOf(state_)));
+                                       {command.session(), command.sequence()}, MomentOf(state_),
+                                       state_.resharded_at()));
       if (command.pin().base() == 0) return;
       return outcome.set_pinned_before(SetResting(*state_.mutable_pins(),
                                                   {command.session(), command.pin().base()},

@@ -14,6 +14,13 @@ void DescribeLedger(const pb::LedgerState& state, pb::Status& status) {
   status.set_examples(state.examples());
   if (state.has_promotion()) *status.mutable_promotion() = state.promotion();
   *status.mutable_settings() = state.settings();
+  if (state.has_resharding()) *status.mutable_resharding() = state.resharding();
+  status.set_reshard_failure(state.reshard_failure());
+  status.set_abandoned_layout(state.abandoned_layout());
+  for (const pb::Pin& pin : state.pins().pins()) {
+    if (pin.version() <= state.resharded_at())
+      status.set_former_snapshots(status.former_snapshots() + pin.holds_size());
+  }
   for (const pb::TableRecord& table : state.tables()) {
     if (!IsDropped(table)) *status.add_tables() = table;
   }

@@ -160,6 +160,7 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
   }
   if (manifest.has_auto_bound()) MoveBound(manifest.auto_bound());
   ApplyCommands(manifest, effect);
+  AdvanceReshard(manifest, effect);
   MeasureClocks();
   AwaitOnlyInLockstep();
   OpenSeats(state_, InLockstep());

@@ -55,7 +55,8 @@ inline bool Reshapes(const pb::Command& command) {
 }
 
 inline bool RunsDuringRestore(const pb::Command& command) {
-  return command.has_restore() || command.has_configure() || command.pin().hold() != 0;
+  return command.has_restore() || command.has_configure() || command.pin().hold() != 0 ||
+         command.has_abandon_reshard();
 }
 
 // What a committed round asks of a shard's tables, in this order.
@@ -76,6 +77,8 @@ struct RoundEffect {
   bool forgets_counts = false;                // Of the keys that get rows from those uploads.
   bool discards_held = false;
   bool checkpoint = false;
+  bool copy = false;       // For a reshard. The ledger says of what.
+  bool trims_all = false;  // In a layout's first round, since its shards may divide rows unevenly.
   bool sketches_counts = false;  // As in RoundScale, after the rest.
 };
 
@@ -249,6 +252,11 @@ class Ledger {
   void ForgetPasses(size_t kept, RoundEffect& effect);
   void OpenArchive(RoundEffect& effect);
   void Mark(std::string_view name, Version since, RoundEffect& effect);
+
+  // In resharding.cc.
+  bool BeginReshard(const pb::Layout& layout);
+  bool AbandonReshard(uint32_t layout);
+  void AdvanceReshard(const pb::Manifest& manifest, RoundEffect& effect);
 
   // In restore.cc.
   void Restore(const pb::Command::Restore& restore, pb::Outcome& outcome, RoundEffect& effect);

@@ -91,7 +91,8 @@ bool ChangesJob(const pb::Manifest& manifest) {
   const auto only_reads = [](const pb::Command& command) {
     return command.has_pin() || command.has_checkpoint();
   };
-  return !manifest.steps().empty() || !std::ranges::all_of(manifest.commands(), only_reads);
+  return !manifest.steps().empty() || manifest.fence() ||
+         !std::ranges::all_of(manifest.commands(), only_reads);
 }
 
 Tip TipOf(const pb::LedgerState& ledger) {

@@ -60,7 +60,6 @@ bool MakeRoomForFollower(pb::Pins& pins) {
 }
 
 bool CanShareNewest(const pb::Pins& pins, const pb::PinRequest& request) {
-  if (pins.pins().empty()) return false;
   const pb::Pin& newest = *pins.pins().rbegin();
   return newest.version() >= pins.tables_changed() ||
          (request.at_least() != 0 && newest.version() >= request.at_least()) ||
@@ -68,14 +67,17 @@ bool CanShareNewest(const pb::Pins& pins, const pb::PinRequest& request) {
          (request.may_be_older() && LimitedPins(pins) >= kPinsBeforeSharing);
 }
 
-Version Take(pb::Pins& pins, const pb::PinRequest& request, PinAsker asker, pb::Pin now) {
+Version Take(pb::Pins& pins, const pb::PinRequest& request, PinAsker asker, pb::Pin now,
+             Version resharded_at) {
   int holds = 0;
   for (const pb::Pin& pin : pins.pins()) holds += pin.holds_size();
   if (holds >= kMaxPinHolds) {
     throw InvalidArgument(
         fmt::format("the job has {} snapshots open, which is the limit: close one", holds));
   }
-  if (!CanShareNewest(pins, request) && (!request.follower() || MakeRoomForFollower(pins))) {
+  const bool is_first = pins.pins().empty() || pins.pins().rbegin()->version() <= resharded_at;
+  if (is_first ||
+      (!CanShareNewest(pins, request) && (!request.follower() || MakeRoomForFollower(pins)))) {
     if (!request.of_worker() && LimitedPins(pins) >= kMaxPins) {
       throw InvalidArgument(fmt::format(
           "snapshots of {} versions are open, which is the limit: close one", LimitedPins(pins)));
@@ -110,8 +112,9 @@ pb::Pin MomentOf(const pb::LedgerState& state) {
   return pin;
 }
 
-Version RunPinRequest(pb::Pins& pins, const pb::PinRequest& request, PinAsker asker, pb::Pin now) {
-  if (request.hold() == 0) return Take(pins, request, asker, std::move(now));
+Version RunPinRequest(pb::Pins& pins, const pb::PinRequest& request, PinAsker asker, pb::Pin now,
+                      Version resharded_at) {
+  if (request.hold() == 0) return Take(pins, request, asker, std::move(now), resharded_at);
   for (pb::Pin& pin : *pins.mutable_pins()) {
     auto& holds = *pin.mutable_holds();
     const auto hold = std::find_if(holds.begin(), holds.end(), [&](const pb::Pin::Hold& each) {
@@ -129,6 +132,12 @@ Version RunPinRequest(pb::Pins& pins, const pb::PinRequest& request, PinAsker as
   }
   if (!request.release()) throw InvalidArgument(kSnapshotLapsed);
   return 0;
+}
+
+void DropFollowers(pb::Pins& pins) {
+  for (pb::Pin& pin : *pins.mutable_pins())
+    EraseIf(*pin.mutable_holds(), [](const auto& hold) { return hold.follower(); });
+  DropUnheld(pins);
 }
 
 Version SetResting(pb::Pins& pins, PinAsker holder, bool resting) {

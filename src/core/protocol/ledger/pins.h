@@ -30,7 +30,12 @@ struct PinAsker {
 pb::Pin MomentOf(const pb::LedgerState& state);
 
 // Returns the version that the request concerns. Throws InvalidArgument before it changes anything.
-Version RunPinRequest(pb::Pins& pins, const pb::PinRequest& request, PinAsker asker, pb::Pin now);
+// A pin up to `resharded_at` lies on servers that the asker may never have known, and is not
+// shared.
+Version RunPinRequest(pb::Pins& pins, const pb::PinRequest& request, PinAsker asker, pb::Pin now,
+                      Version resharded_at = 0);
+// They will fetch their next version whole.
+void DropFollowers(pb::Pins& pins);
 // A resting hold may be moved to an older version. Returns where it is, or 0 if it has lapsed.
 Version SetResting(pb::Pins& pins, PinAsker holder, bool resting);
 void NoteTablesChanged(pb::Pins& pins, Version version);

@@ -5,6 +5,7 @@
 
 #include "core/protocol/timing/replication.h"
 #include "core/protocol/wire/capacity.h"
+#include "core/protocol/wire/joined_slices.h"
 
 namespace paceline {
 namespace {
@@ -18,13 +19,18 @@ pb::LogEntry EntryOf(const Payload& record) {
   return Parse<pb::LogEntry>(record[0]);
 }
 
+std::vector<RoundPtr> RoundsIn(const pb::LogEntry& entry, const Payload& record) {
+  if (entry.has_patch()) return {};
+  return DecodeRounds(entry.rounds(), std::span(record).subspan(1));
+}
+
 // The log also holds rounds that were abandoned, so the committed ones are picked by their ids.
 std::vector<RoundPtr> ReadRounds(Disk& disk, Version after, const std::vector<RoundId>& ids,
                                  size_t max_bytes) {
   std::vector<RoundPtr> rounds;
   size_t bytes = 0;
   disk.ScanLog(after, [&](const Payload& record) {
-    for (RoundPtr& round : DecodeRounds(EntryOf(record).rounds(), std::span(record).subspan(1))) {
+    for (RoundPtr& round : RoundsIn(EntryOf(record), record)) {
       if (rounds.size() == ids.size() || round->id() != ids[rounds.size()]) continue;
       bytes += CostOf(round->parts);
       rounds.push_back(std::move(round));
@@ -45,13 +51,18 @@ Archive::Archive(const ReplicaConfig& config, ReplicaHost& host, Disk& disk, con
       promise_(promise),
       served_(served) {}
 
-void Archive::Replay(const std::function<void(const pb::LogEntry&, std::vector<RoundPtr>)>& visit) {
+void Archive::Replay(const std::function<void(const pb::LogEntry&, std::vector<RoundPtr>)>& visit,
+                     const std::function<void(RoundId, std::vector<Payload>)>& visit_patch) {
   snapshot_bytes_ = served_.summary().image_bytes();
   disk_.ReadLog([&](const Payload& record) {
     const pb::LogEntry entry = EntryOf(record);
-    std::vector<RoundPtr> rounds = DecodeRounds(entry.rounds(), std::span(record).subspan(1));
+    std::vector<RoundPtr> rounds = RoundsIn(entry, record);
     CountRecord(rounds, CostOf(record));
     visit(entry, std::move(rounds));
+    if (const pb::Patch& patch = entry.patch(); entry.has_patch()) {
+      visit_patch(patch.since(), SeparateSlices({record.begin() + 1, record.end()}, patch.parts(),
+                                                patch.parts_size()));
+    }
     logged_bytes_ += CostOf(record);
   });
   unsettled_.SettleThrough(ledger_.version());  // Some may be older than the snapshot.
@@ -79,7 +90,18 @@ void Archive::Append(const std::vector<RoundPtr>& rounds, Done done) {
   Payload record(1);
   EncodeRounds(rounds, *entry.mutable_rounds(), record);
   record[0] = Serialize(entry);
+  Enqueue(std::move(record), rounds, std::move(done));
+}
 
+void Archive::AppendPatch(std::span<const Payload> pieces, Done done) {
+  pb::LogEntry entry;
+  entry.mutable_patch()->set_since(ledger_.round());
+  Payload record = JoinSlices(pieces, *entry.mutable_patch()->mutable_parts());
+  record.insert(record.begin(), Serialize(entry));
+  Enqueue(std::move(record), {}, std::move(done));
+}
+
+void Archive::Enqueue(Payload record, const std::vector<RoundPtr>& rounds, Done done) {
   const size_t bytes = CostOf(record);
   if (queued_bytes_ == 0) busy_since_ = host_.Now();
   queued_bytes_ += bytes;

@@ -23,11 +23,14 @@ class Archive {
           const pb::Promise& promise, ServedShard& served);
 
   // Visits the log's records in order, on the calling thread.
-  void Replay(const std::function<void(const pb::LogEntry&, std::vector<RoundPtr>)>& visit);
+  void Replay(const std::function<void(const pb::LogEntry&, std::vector<RoundPtr>)>& visit,
+              const std::function<void(RoundId since, std::vector<Payload> pieces)>& visit_patch);
 
   // Records that come while one is being written share the next sync.
   void Append(const std::vector<RoundPtr>& rounds, Done done);
   void AfterAppends(Done done);
+  // The pieces that take the ledger and the tables to a reshard's next copy.
+  void AppendPatch(std::span<const Payload> pieces, Done done);
 
   // The replica has forgotten these rounds as rivals. Call it before OnCommitted.
   void OnAbandoned(std::span<const RoundId> rounds) { unsettled_.Abandon(rounds); }
@@ -79,6 +82,7 @@ class Archive {
   };
 
   void WriteUnwritten();
+  void Enqueue(Payload record, const std::vector<RoundPtr>& rounds, Done done);
   // After all that has been appended.
   void RunOnLog(std::function<void()> work, Done done);
   void WriteSnapshot(bool frees_spares, std::function<ShardImage()> image, Done done);

@@ -20,7 +20,7 @@ void ImageCache::Keep(LentImage::Use use) {
   if (use == LentImage::Use::kRebuild) entry->second.image->use = use;
   if (!is_new) return;
   const uint64_t id = entry->second.id = Mix(++serial_) | 1;
-  served_.Lend(ledger_, entry->second.image, [this, id, version = ledger_.version()] {
+  (served_.*lend_)(ledger_, entry->second.image, [this, id, version = ledger_.version()] {
     const auto kept = entries_.find(version);
     if (kept == entries_.end() || kept->second.id != id) return;
     kept->second.frozen = true;
@@ -28,11 +28,16 @@ void ImageCache::Keep(LentImage::Use use) {
       SendPiece(peer, version, id, kept->second.image, wanted);
     }
   });
+  for (const auto& [peer, request] : std::exchange(early_, {})) OnRequest(peer, request, {});
   if (entries_.size() <= kMaxImages) return;
   const auto worth = [](const auto& e) {
     return std::pair(e.second.image->use != LentImage::Use::kNone, e.second.used);
   };
   Drop(std::ranges::min_element(entries_, {}, worth)->first);
+}
+
+void ImageCache::DropAll() {
+  while (!entries_.empty()) Drop(entries_.begin()->first);
 }
 
 // Freeing a large image takes long enough for this replica to be taken for dead.
@@ -55,10 +60,11 @@ void ImageCache::OnRequest(Peer from, const pb::ImageRequest& request,
     if (is_meant(entries_.find(request.version()))) Drop(request.version());
     return;
   }
+  if (request.version() > ledger_.version() && request.shards() != 0) early_[from] = request;
   if (request.version() > ledger_.version()) return;  // It will ask again.
   if (request.version() == 0 && ledger_.version() > 0) Keep(LentImage::Use::kRebuild);
   const auto found = entries_.find(request.version() == 0 ? ledger_.version() : request.version());
-  Wanted wanted = {request.piece(), std::move(changes)};
+  Wanted wanted = {request.piece(), std::move(changes), {request.shard(), request.shards()}};
   if (!is_meant(found)) return SendPiece(from, request.version(), request.image(), {}, wanted);
   Entry& entry = found->second;
   NoteUse(entry);
@@ -98,8 +104,11 @@ void ImageCache::SendPiece(Peer to, Version version, uint64_t id,
       reply.set_pieces(all.pieces);
       message.payload = all.piece(wanted.piece);
     };
-    if (image && image->pieces.pieces > 0)
+    if (image && image->pieces.copy) {
+      take_from(image->CutFor(wanted.cut_for));
+    } else if (image && image->pieces.pieces > 0) {
       wanted.changes ? take_from(image->pieces.changes(*wanted.changes)) : take_from(image->pieces);
+    }
     host.Send(to, std::move(message));
   };
   host_.Run(Lane::kRead, send, nullptr);

@@ -7,15 +7,19 @@
 
 namespace paceline {
 
-// Keeps images while a rebuilding peer or a checkpoint downloads them.
+// Keeps images while a rebuilding peer, a checkpoint or a reshard downloads them.
 class ImageCache {
  public:
+  // Whole images, or a reshard's copies.
+  using Lend = decltype(&ServedShard::Lend);
+
   ImageCache(ReplicaHost& host, ServedShard& served, const Ledger& ledger, const uint64_t& era,
-             uint64_t boot)
-      : host_(host), served_(served), ledger_(ledger), era_(era), serial_(boot) {}
+             uint64_t boot, Lend lend = &ServedShard::Lend)
+      : host_(host), served_(served), ledger_(ledger), era_(era), serial_(boot), lend_(lend) {}
 
   // Keeps an image of the ledger's present version.
   void Keep(LentImage::Use use);
+  void DropAll();
   // With a query, the pieces are those of the image's changes.
   void OnRequest(Peer from, const pb::ImageRequest& request, std::optional<pb::ListQuery> changes);
   // Its pieces are still on their way, though none has been asked for lately.
@@ -27,6 +31,7 @@ class ImageCache {
   struct Wanted {
     uint64_t piece = 0;
     std::optional<pb::ListQuery> changes;
+    ShardIndex cut_for;  // Of a copy.
   };
 
   struct Entry {
@@ -48,7 +53,10 @@ class ImageCache {
   const Ledger& ledger_;
   const uint64_t& era_;
   uint64_t serial_;
+  Lend lend_;
   std::map<Version, Entry> entries_;
+  // For a copy that is yet to be kept here. The job may be held, so none is left to ask again.
+  std::map<Peer, pb::ImageRequest> early_;
 };
 
 }  // namespace paceline

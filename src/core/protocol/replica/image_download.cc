@@ -12,8 +12,13 @@ constexpr int kMaxRetries = 4;
 
 }  // namespace
 
-ImageDownload::ImageDownload(Host& host, Peer source, Version version)
-    : host_(host), source_(source), version_(version), waiting_since_(host.Now()) {
+ImageDownload::ImageDownload(Host& host, Peer source, Version version,
+                             std::optional<ShardIndex> cut_for)
+    : host_(host),
+      source_(source),
+      version_(version),
+      cut_for_(cut_for),
+      waiting_since_(host.Now()) {
   Request(0);
 }
 
@@ -70,6 +75,10 @@ void ImageDownload::Request(uint64_t piece) {
   message.envelope.mutable_image_request()->set_version(version_);
   message.envelope.mutable_image_request()->set_image(image_);
   message.envelope.mutable_image_request()->set_piece(piece);
+  if (cut_for_) {
+    message.envelope.mutable_image_request()->set_shard(cut_for_->index);
+    message.envelope.mutable_image_request()->set_shards(cut_for_->count);
+  }
   host_.Send(source_, std::move(message));
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "core/model/table_spec.h"
 #include "core/protocol/host.h"
 
 namespace paceline {
@@ -11,7 +12,8 @@ namespace paceline {
 class ImageDownload {
  public:
   // Version 0 takes whichever the source has now.
-  ImageDownload(Host& host, Peer source, Version version);
+  // With `cut_for`, it is that shard's part of the Copy of that version.
+  ImageDownload(Host& host, Peer source, Version version, std::optional<ShardIndex> cut_for = {});
 
   void OnPiece(Peer from, Message message);
   void Tick();
@@ -22,6 +24,7 @@ class ImageDownload {
   // The source has no such image, or has stopped answering.
   bool failed() const { return failed_; }
 
+  uint64_t taken() const { return taken_; }
   Peer source() const { return source_; }
   Version version() const { return version_; }
 
@@ -35,6 +38,7 @@ class ImageDownload {
   Host& host_;
   Peer source_;
   Version version_;
+  std::optional<ShardIndex> cut_for_;
   uint64_t image_ = 0;
   uint64_t pieces_ = 0;
   uint64_t requested_ = 1;

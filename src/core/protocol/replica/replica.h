@@ -7,6 +7,7 @@
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/ledger/lineage.h"
 #include "core/protocol/replica/archive.h"
+#include "core/protocol/replica/filler.h"
 #include "core/protocol/replica/heartbeat.h"
 #include "core/protocol/replica/image_cache.h"
 #include "core/protocol/replica/memory_account.h"
@@ -60,7 +61,9 @@ class Replica {
   Version HighestVersion() const;
   // It freed its tables for a peer's image, which then failed to arrive. It does nothing more, and
   // its owner must start it again from its disk.
-  bool must_restart() const { return served_.released() && !rebuilder_.running(); }
+  bool must_restart() const {
+    return served_.released() && !rebuilder_.running() && !filler_.running();
+  }
 
  private:
   struct RoundSummary {
@@ -101,9 +104,14 @@ class Replica {
   void OnNothingMissing();
   void MakeRoomForImage();
   // Its ledger and its disk's snapshot must stay as they are.
-  bool AwaitsImage() const { return rebuilder_.running() || served_.released(); }
+  bool AwaitsImage() const {
+    return rebuilder_.running() || filler_.running() || served_.released();
+  }
   void OnRebuildEnded(const ImageLoader* image, Peer source);
   void Adopt(const ImageLoader& image);
+  void Patch(std::vector<Payload> pieces);
+  // The ledger and the tables have jumped to another version.
+  void Restart();
   bool Lacking() const;
   bool IsTooLong(size_t queued_bytes);
   bool LogIsFull();
@@ -170,11 +178,13 @@ class Replica {
   RequestDispatcher dispatcher_;
   Previewer previewer_{config_, host_, ledger_, served_, memory_, [this] { return CaughtUp(); }};
   ImageCache images_;
+  ImageCache copies_;  // For a reshard.
   Archive archive_;
   PeerWatch watch_;
   RoundSupplier supplier_;
   RoundFetcher fetcher_;
   Rebuilder rebuilder_;
+  Filler filler_;
   Heartbeat heartbeat_;
 };
 

@@ -25,7 +25,11 @@ struct LentImage {
   std::atomic<Use> use = Use::kCheckpoint;
   // Its borrowers seem to be gone, so it gives way before the rest.
   std::atomic<bool> idle = false;
-  ShardImage pieces;  // The lanes' own. None once it has given way.
+  ShardImage pieces;       // The lanes' own. None once it has given way.
+  pb::LedgerState ledger;  // Only with a reshard's changes.
+
+  // What a new shard gets of a copy, while this lives. Any thread of the read lane may call it.
+  ShardImage CutFor(ShardIndex shard) const;
 };
 
 // Builds the ledger and the tables again from an image's pieces. Throws InvalidArgument.
@@ -81,6 +85,11 @@ class ServedShard {
   bool released() const { return released_; }
   void Freeze(const Ledger& ledger, std::function<void(Image)> done);
   void Lend(const Ledger& ledger, std::shared_ptr<LentImage> image, std::function<void()> done);
+  // The same for the ledger's latest Copy. It is void if the tables have not followed the one
+  // before.
+  void LendCopy(const Ledger& ledger, std::shared_ptr<LentImage> image, std::function<void()> done);
+  // Loads the pieces of a Copy of changes.
+  void Patch(std::vector<Payload> pieces, const Ledger& ledger);
   // Shows `work` the tables at the last version that was queued, on a lane.
   void Inspect(std::function<void(const Shard&)> work, std::function<void()> done);
 
@@ -153,6 +162,7 @@ class ServedShard {
   Chores chores_;
   uint64_t row_work_ = 0;
   Version last_followed_ = 0;
+  RoundId tracked_since_ = 0;  // The Copy since which the shard has tracked its changes.
   std::vector<std::weak_ptr<LentImage>> lent_;  // Oldest first.
 };
 

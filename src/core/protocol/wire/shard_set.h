@@ -31,4 +31,10 @@ inline std::string UntouchedBy(std::span<const Payload> slices, uint32_t shards)
   return untouched;
 }
 
+// For slices that have been cut again, as in model/recut.h.
+inline std::string UntouchedOnceRecut(std::string_view untouched, uint32_t before,
+                                      uint32_t shards) {
+  return TouchesAny(untouched, before) ? "" : UntouchedBy({}, shards);
+}
+
 }  // namespace paceline

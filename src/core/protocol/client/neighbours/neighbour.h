@@ -62,6 +62,7 @@ class Neighbour {
   void OnCopy(Peer from, Message message);
   void OnReceipts() { offers_.Dispatch(); }
   void OnHold(const pb::View::Hold& hold) { offers_.OnHold(hold); }
+  void OnLayout() { offers_.OnLayout(); }
   void OnPlacement() { offers_.OnPlacement(); }
   void OnDisconnect(Peer peer);
   void Tick();

@@ -38,6 +38,8 @@ class Offers {
 
   void OnSummed(Peer from, const pb::Summed& summed);
   void OnHold(const pb::View::Hold& hold);
+  // The job has other servers, to which each step goes alone.
+  void OnLayout();
   void OnPlacement();
   void OnAggregatorLost(Peer aggregator);
   std::optional<AggregatorList::Wait> FindOverdue() const;

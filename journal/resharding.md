@@ -1,0 +1,38 @@
+# Resharding a running job
+
+More shards used to mean a checkpoint, a new job and a restart of every worker, and a step that the old job saved after the checkpoint was lost.
+The goal is a move with no restart, a pause of under 2 s for 2 GB of tables, and 90% goodput throughout.
+
+## Where the rows go
+
+| Option | Verdict |
+|---|---|
+| Split and merge shards in place | Recovery would have to judge two layouts at once, old disks included |
+| Many fixed shards, moved between servers | Each step and round costs messages for every shard, so small jobs would pay |
+| Replay the old rounds on the new shards | Whitening, admission and `max_rows` depend on the shard count, so it would not give what was acknowledged |
+| A successor job, which the command fills | Built once and not released: a pause of 0.5 s and 85% goodput, with one replica in memory. It needs a second key in etcd, which the hosts' healing does not cover. Credentials name the old coordinators, and every byte passes through the command |
+| **New servers under the same coordinators, log and commit record** | Chosen. The record's slot map is the one owner of the layout, so one swap moves the job, and a generation has one layout |
+
+## How it is safe
+
+- **A copy is a true state of the job,** at a logged version, with its ledger. To recovery, a new server is a replica with an old disk. The first copy is installed as a snapshot, and each later one is one log record.
+- **The hold is only in the coordinator's memory.** It seals nothing, and any other round ends it. A dead coordinator or command therefore leaves nothing to undo.
+- **The fence is logged on a majority of each old shard, and never committed.** It follows the last copy directly, once every new server has that on disk. Whoever finds it can only name the new layout, even if etcd has forgotten the move.
+- **An abandoned layout's number is burnt,** or a late command could move the job onto servers that are being deleted.
+- **Clients take the move as a failover of every shard.** They cut the steps that they keep again, and plan their reads again. They need no count of shards from the job file.
+
+Old replicas keep the set of keys written since the last copy. Comparing two frozen images instead would read every row in the pause.
+Snapshots are not copied, since each could double the bytes. Their readers keep the old servers' addresses.
+
+## What failed
+
+- A new server could ask for a copy just before its source had applied that version. It asked again only after 250 ms, which made up half of a pause of 0.5 to 0.6 s. The source now keeps the request.
+- Two commands at once deleted each other's folders. The second is now refused.
+
+## Limits
+
+Dense tables and admission's counts go whole in each copy, and so in the pause. If the changes do not fit in memory, the last copy is whole, and the job waits for it.
+Nothing paces the copies: on simulated links that were full already, they have made workers take a primary for unreachable.
+A client cuts its kept steps under its own lock.
+
+The simulator draws reshards from seed 3,000,000,000 on. It has no followers, and reads no snapshot across a move: `tests/python/test_reshard.py` does.

@@ -1,0 +1,229 @@
+// Moving a running job to another number of shards.
+#include "core/protocol/timing/resharding.h"
+#include "sim/story.h"
+
+namespace paceline::sim {
+namespace {
+
+// The oracles compare each value, cursor and item of a pass with a job that has no shards.
+class Reshard : public Story {
+ protected:
+  void MoveTo(uint32_t shards) {
+    job_->Reshard(shards);
+    AwaitMove(shards);
+  }
+
+  void AwaitMove(uint32_t shards) {
+    Await(
+        "the move",
+        [&] { return ledger().shards() == shards && version() > ledger().resharded_at(); }, 30s);
+    AwaitProgress();
+    Observe();
+  }
+
+  ReplicaProcess& server(std::string_view name) {
+    return *std::ranges::find(job_->replicas(), name, &Process::name);
+  }
+
+  // The fence is logged, and the coordinator's swap that would name the new layout has this fate.
+  void InterceptHandover(Etcd::Fate fate) {
+    job_->etcd().set_filter([this, fate](const Process&, const std::optional<Etcd::Swap>& swap) {
+      if (!swap || !ParseRecord(swap->desired).slot_map().has_layout())
+        return Etcd::Fate::kAnswered;
+      ++handovers_;
+      return fate;
+    });
+  }
+
+  // Leaves the job held, since the coordinator does not hear that the last copy has arrived.
+  void RunIntoHold(uint32_t shards) {
+    job_->network().set_filter([this](const Process&, const Process&, const Message& message) {
+      const pb::Resharding& resharding = ledger().resharding();
+      const bool tells =
+          resharding.copies() > 0 && message.envelope.filled().round() == resharding.copy().round();
+      return tells && IsHeld() ? Network::Verdict::kDrop : Network::Verdict::kPass;
+    });
+    job_->Reshard(shards);
+    Await("the hold", [&] { return IsHeld(); });
+  }
+
+  bool IsHeld() {
+    const CoordinatorProcess& active = job_->ActiveCoordinator();
+    return active.running() &&
+           active.Status().waiting_for().find("last changes") != std::string::npos;
+  }
+
+  size_t handovers_ = 0;
+};
+
+TEST_F(Reshard, NoStepIsDroppedInAnyModeOnTheWayUpOrDown) {
+  plan_.pass_items = 10000;
+  plan_.expire_after = 3;
+  plan_.habits.cache_percent = 50;
+  plan_.habits.sparse_percent = 60;
+  plan_.habits.host_group = 1;
+  plan_.habits.step_time = 30ms;
+  Start(3);
+  for (const auto& [bound, shards] : {std::pair{kLockstep, 11U}, {3, 1U}, {kAsync, 3U}}) {
+    job_->admin().SetMode(bound);
+    MoveTo(shards);
+  }
+  EXPECT_EQ(world_.counted("step dropped"), 0);
+  EXPECT_EQ(world_.counted("whole copy made"), 3);
+  EXPECT_EQ(deaths(), 0);
+}
+
+TEST_F(Reshard, CarriesWhatChangesBetweenTwoCopies) {
+  Start(2);
+  job_->admin().DeclareTable();
+  Quiesce();
+  job_->Reshard(3);
+  server("s0a.1").set_slowness(Lane::kSnapshot, 300ms);
+  Await("the first copy", [&] { return ledger().resharding().copies() == 1; });
+  job_->admin().EraseSomeRows();
+  job_->admin().Drop("table1");
+  job_->admin().DeclareTable();
+  Await("the move", [&] { return ledger().shards() == 3; });
+  Observe();
+  EXPECT_EQ(world_.counted("rows erased"), 1);
+  EXPECT_EQ(world_.counted("whole copy made"), 1);
+}
+
+TEST_F(Reshard, ABoundedTableIsWithinEachNewShardsPart) {
+  plan_.shards = 1;
+  plan_.max_rows = 4;
+  Start(2);
+  for (const uint32_t shards : {4, 2, 3}) {
+    Quiesce();
+    job_->Reshard(shards);
+    Await("the move",
+          [&] { return ledger().shards() == shards && version() > ledger().resharded_at(); });
+    Observe();
+    LetWorkersGoOn();
+    AwaitProgress();
+  }
+}
+
+TEST_F(Reshard, TheLastChangesSurviveAPowerCutAtTheHandover) {
+  Start(2);
+  job_->Reshard(3);
+  Await("the handover", [&] { return ledger().shards() == 3; });
+  for (Process* server : job_->Servers()) server->CutPower();
+  for (Process* server : job_->Servers()) server->Start();
+  AwaitMove(3);
+}
+
+TEST_F(Reshard, ANewCoordinatorEndsTheHoldAndCopiesAgain) {
+  Start(2);
+  RunIntoHold(3);
+  const uint32_t copies = ledger().resharding().copies();
+  job_->ActiveCoordinator().Kill();
+  Deliver();
+  Await("another copy", [&] { return ledger().resharding().copies() > copies; });
+  AwaitMove(3);
+  EXPECT_EQ(world_.counted("whole copy made"), 1);
+  EXPECT_EQ(deaths(), 0);
+}
+
+TEST_F(Reshard, TrainingGoesOnSoonIfANewServerDiesInTheHold) {
+  Start(2);
+  RunIntoHold(3);
+  server("s1b.1").CutPower();
+  Deliver();
+  AwaitProgress(2 * timing::kSilenceInHold);
+  EXPECT_EQ(ledger().shards(), 2);
+  server("s1b.1").disk().contents() = {};
+  server("s1b.1").Start();
+  AwaitMove(3);
+  EXPECT_EQ(deaths(), 0);
+}
+
+TEST_F(Reshard, ANewCoordinatorTakesOverTheFence) {
+  Start(2);
+  InterceptHandover(Etcd::Fate::kLost);
+  job_->Reshard(3);
+  Await("the fence", [&] { return handovers_ > 0; });
+  job_->ActiveCoordinator().Kill();
+  job_->etcd().set_filter(nullptr);
+  AwaitMove(3);
+  EXPECT_EQ(world_.counted("fence taken over"), 1);
+}
+
+TEST_F(Reshard, TheOldServersStayFencedThoughEtcdAndEveryCoordinatorForget) {
+  Start(2);
+  MoveTo(3);
+  for (CoordinatorProcess& coordinator : job_->coordinators()) coordinator.CutPower();
+  job_->etcd().RollBack(100000);
+  for (CoordinatorProcess& coordinator : job_->coordinators()) coordinator.Start();
+  AwaitProgress(30s);
+  Observe();
+  EXPECT_GT(world_.counted("fence found after etcd forgot it"), 0);
+}
+
+TEST_F(Reshard, AnEtcdFromBeforeItNeedsNoOldServer) {
+  plan_.shards = 3;
+  plan_.spares = 1;
+  Start(2);
+  job_->admin().Vacate("s2a");
+  Await("the spare", [&] { return world_.counted("slot moved") == 1; });
+  AwaitProgress();
+  const std::string before = job_->etcd().value();
+  MoveTo(2);
+  job_->Reshard(2);
+  job_->etcd().Restore(before);
+  AwaitProgress(30s);
+  Observe();
+}
+
+TEST_F(Reshard, IsGivenUpIfANewServerNeverAnswersAndCanBeRunAgain) {
+  Start(2);
+  job_->Reshard(3);
+  server("s2c.1").Kill();
+  Await(
+      "the failure", [&] { return !ledger().reshard_failure().empty(); },
+      2 * timing::kSilenceInReshard);
+  EXPECT_THAT(ledger().reshard_failure(), testing::HasSubstr("s2c.1 does not answer"));
+  server("s2c.1").Start();
+  MoveTo(3);
+}
+
+TEST_F(Reshard, ALateCommandCannotTakeServersThatWereAbandoned) {
+  Start(2);
+  job_->Reshard(3);
+  server("s0a.1").Pause();
+  const pb::Layout layout = job_->next_layout().value();
+  Await("the reshard", [&] { return ledger().has_resharding(); });
+  job_->Reshard(2);
+  Await("its end", [&] { return !ledger().has_resharding(); });
+  job_->admin().Reshard(layout);
+  Observe();
+  EXPECT_FALSE(ledger().has_resharding());
+}
+
+TEST_F(Reshard, ShardsWithoutRoomGetNoCopy) {
+  plan_.shards = 4;
+  plan_.capacity_bytes = 1 << 20;
+  Start(1);
+  job_->admin().DeclareBallast(plan_.capacity_bytes / 5);
+  Observe();
+  job_->Reshard(1);
+  Await("the refusal", [&] { return !ledger().reshard_failure().empty(); });
+  EXPECT_THAT(ledger().reshard_failure(), testing::HasSubstr("use more shards"));
+  EXPECT_EQ(world_.counted("whole copy made"), 0);
+}
+
+TEST_F(Reshard, ACheckpointFromBeforeItRollsTheJobBack) {
+  plan_.pass_items = 10000;
+  Start(2);
+  job_->TakeCheckpoint();
+  Await("a checkpoint", [&] { return !job_->checkpoints().empty(); });
+  MoveTo(3);
+  const Restorer& restorer = job_->StartRestorer(job_->checkpoints().back());
+  Await("the rollback", [&] { return !restorer.running(); });
+  EXPECT_GT(ledger().rolled_back_at(), ledger().resharded_at());
+  AwaitProgress();
+  Observe();
+}
+
+}  // namespace
+}  // namespace paceline::sim
