@@ -32,8 +32,8 @@ class TowerReads {
   Read::State Serve(std::span<const TableKeys> tables, const OpenStep& step,
                     const ReadOptions& options, Deadline deadline);
 
-  // Moves the towers and hot rows out of a step's slices, unless its wave has no use for them.
-  void TakeUrgent(std::span<const TableRows> rows, StepContents& step);
+  // Makes a step's slices. Its towers and hot rows go apart, unless its wave has no use for them.
+  void Split(std::span<const TableRows> rows, StepContents& step);
   double cold_share() const { return hint_maker_.cold_share(); }
 
  private:

@@ -19,7 +19,7 @@ std::vector<Payload> SplitErasure(const pb::TableSpec& spec, std::span<const uin
     refuse(fmt::format("one call takes {} at most, not {}", kMostKeys, keys.size()));
   // As in a query, its sections have keys and no values.
   std::vector<Drafts> drafts(shards);
-  const Route route(spec, keys, RouteFor::kRead, drafts, Encoding::kFloat32);
+  const Route route(spec, keys, RouteFor::kRead, drafts, Encoding::kFloat32, shards);
   std::vector<Payload> slices(shards);
   for (uint32_t shard = 0; shard < shards; ++shard) slices[shard] = LayOutSlice(drafts[shard]);
   route.FillKeys(keys, drafts);

@@ -9,6 +9,7 @@
 #include "core/model/key_numbering.h"
 #include "core/model/moving_average.h"
 #include "core/model/rounding.h"
+#include "core/model/work_sharing.h"
 #include "paceline/errors.h"
 
 namespace paceline {
@@ -46,8 +47,9 @@ Drafts AnswerFrom(const Route& route, size_t shard) {
 
 using Unread = std::span<std::span<const Section>>;
 
-Bytes AssembleInOrder(const Route& route, Unread unread, const Buffer& reserved) {
-  std::vector<const Section*> pages;
+Bytes AssembleInOrder(const Route& route, Unread unread, const Buffer& reserved,
+ const Parallel& parallel) {
+  std::vector<std::pair<const Section*, size_t>> pages;  // With their places in the result.
   bool in_place = reserved.size() > 0;
   size_t at = 0;
   for (size_t shard = 0; shard < unread.size(); ++shard) {
@@ -55,17 +57,16 @@ Bytes AssembleInOrder(const Route& route, Unread unread, const Buffer& reserved)
       in_place = in_place && page.encoding == Encoding::kFloat32 &&
                  (page.values.size_bytes() < kMinSharedBytes ||
                   page.values.data() == &reserved.As<float>()[at]);
-      pages.push_back(&page);
-      at += page.values.size();
+      pages.emplace_back(&page, at);
+      at += size_t{page.rows} * page.width;
     }
   }
   const Buffer result = in_place ? reserved : Buffer(route.floats() * sizeof(float));
-  float* out = result.As<float>().data();
-  for (const Section* page : pages) {
-    const size_t floats = size_t{page->rows} * page->width;
-    if (page->values.data() != out) WidenFrom(*page, 0, {out, floats});
-    out += floats;
-  }
+  ShareWork(parallel, in_place ? 0 : result.size(), pages.size(), [&](size_t i) {
+    const auto [page, first] = pages[i];
+    const std::span<float> out = result.As<float>().subspan(first, size_t{page->rows} * page->width);
+    if (page->values.data() != out.data()) WidenFrom(*page, 0, out);
+  });
   return result.Share();
 }
 
@@ -141,7 +142,7 @@ ReadPlan::ReadPlan(std::span<const TableKeys> tables, uint32_t shards) : queries
     for (size_t i = 0; i < tables.size(); ++i) {
       const pb::TableSpec& spec = *tables[i].spec;
       if (turn != (spec.has_blocks() ? 2 : spec.dim() != 0 ? 1 : 0)) continue;
-      tables_.push_back({i, {spec, tables[i].keys, RouteFor::kRead, drafts, tables[i].coarsest}});
+      tables_.push_back({i, {spec, tables[i].keys, RouteFor::kRead, drafts, tables[i].coarsest, shards}});
     }
   }
   for (const Table& table : tables_) {
@@ -175,7 +176,7 @@ Places ReadPlan::ReservePlaces() {
   return places;
 }
 
-std::vector<Bytes> ReadPlan::Assemble(std::span<const Payload> answers) const {
+std::vector<Bytes> ReadPlan::Assemble(std::span<const Payload> answers, const Parallel& parallel) const {
   std::vector<Sections> sections(queries_.size());
   for (size_t shard = 0; shard < std::min(sections.size(), answers.size()); ++shard) {
     sections[shard] = DecodeSlice(answers[shard]);
@@ -184,7 +185,7 @@ std::vector<Bytes> ReadPlan::Assemble(std::span<const Payload> answers) const {
   std::vector<Bytes> tables(tables_.size());
   for (const auto& [index, route, reserved] : tables_) {
     const std::optional<BlockLayout>& blocks = route.blocks();
-    tables[index] = route.in_order() ? AssembleInOrder(route, unread, reserved)
+    tables[index] = route.in_order() ? AssembleInOrder(route, unread, reserved, parallel)
                     : blocks         ? AssembleBlocks(route, *blocks, unread)
                                      : Gather(route, unread);
   }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/base/bytes.h"
+#include "core/base/parallel.h"
 #include "core/model/routing.h"
 #include "core/model/table_spec.h"
 
@@ -32,7 +33,7 @@ class ReadPlan {
   // be filling it.
   Places ReservePlaces();
   // Takes each shard's answer and gives each table's floats. Throws Error if one is malformed.
-  std::vector<Bytes> Assemble(std::span<const Payload> answers) const;
+  std::vector<Bytes> Assemble(std::span<const Payload> answers, const Parallel& parallel = RunInTurn) const;
 
  private:
   struct Table {

@@ -31,7 +31,8 @@ bool RepeatsOften(std::span<const uint64_t> keys) {
 }  // namespace
 
 Route::Route(const pb::TableSpec& spec, std::span<const uint64_t> keys, RouteFor purpose,
-             std::span<Drafts> drafts, Encoding coarsest)
+             std::span<Drafts> drafts, Encoding coarsest, uint32_t count,
+ std::span<const uint8_t> urgency)
     : table_(TableIdOf(spec.name())),
       dim_(spec.dim()),
       floats_(spec.size() + keys.size() * dim_),
@@ -46,19 +47,20 @@ Route::Route(const pb::TableSpec& spec, std::span<const uint64_t> keys, RouteFor
   }
   if (!keys.empty()) shards_ = Buffer(keys.size() * sizeof(uint32_t));
   const std::span<uint32_t> shards = shards_.As<uint32_t>();
-  const auto count = static_cast<uint32_t>(drafts.size());
   const TableId table = table_;
-  for (size_t i = 0; i < keys.size(); ++i) {
-    shards[i] = ShardOfKey(table, keys[i], count);
-    ++shares_[shards[i]].rows;
+  for (size_t i = 0; i < keys.size(); ++i) shards[i] = ShardOfKey(table, keys[i], count);
+  for (size_t i = 0; dim_ > 0 && i < urgency.size(); ++i) {
+    const uint32_t number = numbers().empty() ? i | kFresh : numbers()[i];
+    shards[number & ~kFresh] += number / kFresh * urgency[i] * count;
   }
+  for (const uint32_t shard : shards) ++shares_[shard].rows;
   in_order_ = !blocks_ && numbers().empty() && std::ranges::is_sorted(shards);
   const bool with_values = purpose != RouteFor::kRead;
-  for (uint32_t shard = 0; shard < count; ++shard) {
+  for (uint32_t shard = 0; shard < drafts.size(); ++shard) {
     ShardShare& share = shares_[shard];
     SectionHeader whole = {.table = table, .shape = dim_, .width = with_values ? dim_ : 0};
-    if (dim_ == 0) {
-      const Stripe stripe = StripeOf(spec, {shard, count});
+    if (dim_ == 0 && shard / count == (urgency.empty() ? 0 : urgency[0])) {
+      const Stripe stripe = StripeOf(spec, {shard % count, count});
       share.rows = stripe.size();
       whole.kind = SectionKind::kDense;
       whole.shape = spec.size();

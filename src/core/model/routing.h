@@ -15,9 +15,12 @@ enum class RouteFor : uint8_t { kRead, kPush, kUpload };
 // Where one table's keys go. If a read or a push repeats many keys, each is sent only once.
 class Route {
  public:
-  // Appends the table's sections to each shard's drafts.
+  // Appends the table's sections to each shard's drafts. A step in two parts has twice as many
+  // drafts as shards, and what has an `urgency` goes to the second half. All that is said of shards
+  // below then holds for those.
   Route(const pb::TableSpec& spec, std::span<const uint64_t> keys, RouteFor purpose,
-        std::span<Drafts> drafts, Encoding coarsest);
+        std::span<Drafts> drafts, Encoding coarsest, uint32_t count,
+        std::span<const uint8_t> urgency = {});
 
   TableId table() const { return table_; }
   uint32_t dim() const { return dim_; }

@@ -23,6 +23,8 @@ class QuorumWait {
     tower_progress_ = std::min(tower_progress_.value_or(progress), progress);
     read_in_ = fleet_wave_;
   }
+  // See PrefetchTiming::HeldShare.
+  void OnEarlyRows(float held_share) { held_share_ = std::max(held_share_, {held_share}); }
   void AskForPreview() { asked_for_preview_ = true; }
   // A loop that waits for its tickets gains nothing by previews.
   void OnTicketWait() { waited_for_ticket_ = true; }
@@ -62,6 +64,7 @@ class QuorumWait {
     awaited_ = follows_ ? steps : 0;
     previews_ = follows_ && WantsPreviews();
     pushed_in_ = fleet_wave_;
+    last_held_share_ = std::exchange(held_share_, std::nullopt);
     waited_for_ticket_ = false;
     waiting_since_.reset();
   }
@@ -97,6 +100,7 @@ class QuorumWait {
     beat.set_follows_waves(follows_);
     beat.set_awaits_wave(awaited_);
     beat.set_reads_previews(previews_);
+    if (last_held_share_) beat.set_held_rows_share(*last_held_share_);
   }
 
  private:
@@ -105,7 +109,9 @@ class QuorumWait {
   bool asked_for_preview_ = false;
   std::optional<double> tower_progress_;
   Stamp read_in_ = 0;
+  std::optional<float> held_share_;
 
+  std::optional<float> last_held_share_;
   Stamp fleet_wave_ = 0;
   Stamp pushed_in_ = 0;
   Clock fleet_clock_ = -1;
