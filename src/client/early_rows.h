@@ -77,6 +77,7 @@ class EarlyRows {
   Clock Admit(const OpenStep& step);
   bool MayServe(const Fetch& fetch, const OpenStep& step, const pb::LedgerView& view) const;
   Plan PlanFor(const TableKeys& table, const OpenStep& step, Clock saved_below);
+  void NoteWait(Duration waited);
   static Bytes Collect(const TableKeys& table, const Plan& plan, std::span<const float> missing);
   template <typename Predicate>
   void GiveUp(Predicate is_useless);

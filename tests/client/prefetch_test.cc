@@ -115,6 +115,21 @@ TEST(PrefetchTiming, NoRowsAreFetchedThatWouldBeTooOld) {
   EXPECT_TRUE(timing.IsDue({}, ViewWith(17, 18)));
 }
 
+TEST(PrefetchTiming, BlamesTheBoundOnlyForALongWaitForRowsThatItHeld) {
+  PrefetchTiming timing;
+  Time now;
+  const auto take_step = [&](Clock clock, Clock minimum) {
+    timing.OnPrefetch(now, clock, /*bound=*/3, /*lags=*/false);
+    timing.IsDue(now, ViewWith(minimum, clock - 1));
+    timing.OnRead(now += 80ms, clock + 1);
+  };
+  take_step(10, /*minimum=*/7);
+  EXPECT_FLOAT_EQ(timing.HeldShare(20ms), 0.1);
+  EXPECT_EQ(timing.HeldShare(10ms), 0);
+  take_step(11, /*minimum=*/9);
+  EXPECT_EQ(timing.HeldShare(20ms), 0);
+}
+
 TEST(PrefetchTiming, RowsWaitForTheCommitOnlyWhileThatComesEarlyInTheCompute) {
   PrefetchTiming timing;
   Time now;

@@ -32,6 +32,20 @@ TEST_F(AutoMode, WidensWhileCommitsAreSlowAndTightensAfterwards) {
   Observe();
 }
 
+// Such workers wait in their reads, and never at the gate.
+TEST_F(AutoMode, WidensWhileTheBoundHoldsEarlyRowsBack) {
+  plan_.bound = 4;
+  plan_.habits.held_rows_share = 0;
+  Start(4);
+  RunFor(5s);
+  ASSERT_EQ(bound(), 4);
+  for (Worker& each : job_->workers()) each.habits().held_rows_share = 0.1;
+  Await("the widest bound", [&] { return bound() == 6; });
+  for (Worker& each : job_->workers()) each.habits().held_rows_share = 0;
+  Await(
+      "a tighter one", [&] { return bound() < 6; }, 30s);
+}
+
 TEST_F(AutoMode, OutlastsItsCoordinator) {
   plan_.widest_bound.reset();
   Start(4);

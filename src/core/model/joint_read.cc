@@ -194,7 +194,8 @@ Places JointRead::Plan(uint32_t shards, BufferSource* memory, const Parallel& pa
   return plan.ReservePlaces();
 }
 
-void JointRead::Assemble(std::span<const Payload> answers, BufferSource* memory, const Parallel& parallel) {
+void JointRead::Assemble(std::span<const Payload> answers, BufferSource* memory,
+                         const Parallel& parallel) {
   const BufferScope scope(memory);
   values_ = plan_.value().Assemble(answers, parallel);
   plan_.reset();

@@ -29,7 +29,8 @@ class JointRead {
   Places Plan(uint32_t shards, BufferSource* memory, const Parallel& parallel);
   const std::vector<Payload>& queries() const { return plan_.value().queries(); }
   // Throws Error if an answer is malformed.
-  void Assemble(std::span<const Payload> answers, BufferSource* memory, const Parallel& parallel = RunInTurn);
+  void Assemble(std::span<const Payload> answers, BufferSource* memory,
+                const Parallel& parallel = RunInTurn);
 
   // For the read at `index`, or for any read of dense tables that this covers.
   Payload ShareOf(std::span<const TableKeys> tables, size_t index) const;

@@ -48,7 +48,7 @@ Drafts AnswerFrom(const Route& route, size_t shard) {
 using Unread = std::span<std::span<const Section>>;
 
 Bytes AssembleInOrder(const Route& route, Unread unread, const Buffer& reserved,
- const Parallel& parallel) {
+                      const Parallel& parallel) {
   std::vector<std::pair<const Section*, size_t>> pages;  // With their places in the result.
   bool in_place = reserved.size() > 0;
   size_t at = 0;
@@ -64,7 +64,8 @@ Bytes AssembleInOrder(const Route& route, Unread unread, const Buffer& reserved,
   const Buffer result = in_place ? reserved : Buffer(route.floats() * sizeof(float));
   ShareWork(parallel, in_place ? 0 : result.size(), pages.size(), [&](size_t i) {
     const auto [page, first] = pages[i];
-    const std::span<float> out = result.As<float>().subspan(first, size_t{page->rows} * page->width);
+    const std::span<float> out =
+        result.As<float>().subspan(first, size_t{page->rows} * page->width);
     if (page->values.data() != out.data()) WidenFrom(*page, 0, out);
   });
   return result.Share();
@@ -142,7 +143,8 @@ ReadPlan::ReadPlan(std::span<const TableKeys> tables, uint32_t shards) : queries
     for (size_t i = 0; i < tables.size(); ++i) {
       const pb::TableSpec& spec = *tables[i].spec;
       if (turn != (spec.has_blocks() ? 2 : spec.dim() != 0 ? 1 : 0)) continue;
-      tables_.push_back({i, {spec, tables[i].keys, RouteFor::kRead, drafts, tables[i].coarsest, shards}});
+      tables_.push_back(
+          {i, {spec, tables[i].keys, RouteFor::kRead, drafts, tables[i].coarsest, shards}});
     }
   }
   for (const Table& table : tables_) {
@@ -176,7 +178,8 @@ Places ReadPlan::ReservePlaces() {
   return places;
 }
 
-std::vector<Bytes> ReadPlan::Assemble(std::span<const Payload> answers, const Parallel& parallel) const {
+std::vector<Bytes> ReadPlan::Assemble(std::span<const Payload> answers,
+                                      const Parallel& parallel) const {
   std::vector<Sections> sections(queries_.size());
   for (size_t shard = 0; shard < std::min(sections.size(), answers.size()); ++shard) {
     sections[shard] = DecodeSlice(answers[shard]);

@@ -33,7 +33,8 @@ class ReadPlan {
   // be filling it.
   Places ReservePlaces();
   // Takes each shard's answer and gives each table's floats. Throws Error if one is malformed.
-  std::vector<Bytes> Assemble(std::span<const Payload> answers, const Parallel& parallel = RunInTurn) const;
+  std::vector<Bytes> Assemble(std::span<const Payload> answers,
+                              const Parallel& parallel = RunInTurn) const;
 
  private:
   struct Table {

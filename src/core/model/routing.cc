@@ -32,7 +32,7 @@ bool RepeatsOften(std::span<const uint64_t> keys) {
 
 Route::Route(const pb::TableSpec& spec, std::span<const uint64_t> keys, RouteFor purpose,
              std::span<Drafts> drafts, Encoding coarsest, uint32_t count,
- std::span<const uint8_t> urgency)
+             std::span<const uint8_t> urgency)
     : table_(TableIdOf(spec.name())),
       dim_(spec.dim()),
       floats_(spec.size() + keys.size() * dim_),

@@ -26,10 +26,12 @@ class PrefetchTiming {
     const Clock next = asked_->clock + 1;
     const Clock saved_below = view.worker().next_clock();
     if (!asked_->all_saved && saved_below >= asked_->clock) asked_->all_saved = now;
-    if (asked_->bound != kAsync && view.minimum() < next - asked_->bound) return false;
     if (saved_below < next - kOldest) return false;
     if (asked_->lags && now < asked_->at + 2 * compute_ / 3) return false;
-    return asked_->all_saved || !commits_early_;
+    if (!asked_->all_saved && commits_early_) return false;
+    const bool is_held = asked_->bound != kAsync && view.minimum() < next - asked_->bound;
+    asked_->was_held = asked_->was_held || is_held;
+    return !is_held;
   }
 
   // A download takes about half as long as an upload with its commit, which begins just before a
@@ -40,16 +42,28 @@ class PrefetchTiming {
     const Time saved = asked_->all_saved.value_or(now);
     const Time pushed = std::exchange(last_read_, now).value_or(asked_->at);
     commits_early_ = saved + (saved - pushed) / 2 < now;
+    was_held_ = asked_->was_held;
     asked_.reset();
   }
 
+  // The share of the step that the bound cost, if its read `waited` so long for the rows. A short
+  // wait costs nothing, since the wave's exchange runs beside it.
+  float HeldShare(Duration waited) const {
+    const Duration lost = waited - compute_ / kComputesPerExchange;
+    if (!was_held_ || lost <= Duration{}) return 0;
+    return static_cast<float>(ToSeconds(lost) / ToSeconds(compute_ + waited));
+  }
+
  private:
+  static constexpr int kComputesPerExchange = 8;
+
   struct Asked {
     Time at;
     Clock clock = 0;
     int64_t bound = 0;
     bool lags = false;
     std::optional<Time> all_saved;  // When its earlier steps were.
+    bool was_held = false;          // By the bound alone, for a time.
   };
 
   std::optional<Asked> asked_;
@@ -57,6 +71,7 @@ class PrefetchTiming {
   std::optional<Time> last_read_;
   Duration compute_{};
   bool commits_early_ = false;
+  bool was_held_ = false;
 };
 
 }  // namespace paceline

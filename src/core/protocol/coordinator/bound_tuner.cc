@@ -24,8 +24,16 @@ void BoundTuner::Sample() {
   ++spell_->samples;
   // Then it is the window that holds the workers, and no bound would free them.
   if (state.horizon() < state.minimum() + mode.bound()) return;
-  spell_->waiting += clients_.tally().needs_gate / static_cast<double>(ledger_.live().size());
+  double waiting = clients_.tally().needs_gate;
   if (clients_.tally().at_horizon > 0) spell_->reached = true;
+  // Early rows need the gate of the clock after their worker's. See journal/hot-rows.md.
+  for (const auto& client : clients_.all()) {
+    const pb::WorkerBeat& beat = client->beat.worker();
+    if (!beat.has_held_rows_share() || clients_.WorkerOf(*client) == nullptr) continue;
+    if (beat.held_rows_share() > 0) waiting += std::min(beat.held_rows_share(), 1.0F);
+    if (beat.wanted_clock() >= state.horizon() - 1) spell_->reached = true;
+  }
+  spell_->waiting += waiting / static_cast<double>(ledger_.live().size());
 }
 
 std::optional<int64_t> BoundTuner::Change() const {

@@ -10,8 +10,7 @@ namespace paceline {
 // hardly waits at the gate. It forgets all at a takeover, since the ledger has the range.
 class BoundTuner {
  public:
-  BoundTuner(const Ledger& ledger, const ClientRoster& clients)
-      : ledger_(ledger), clients_(clients) {}
+  BoundTuner(const Ledger& ledger, ClientRoster& clients) : ledger_(ledger), clients_(clients) {}
 
   // Call at even intervals.
   void Sample();
@@ -23,12 +22,12 @@ class BoundTuner {
   struct Spell {
     Clock from = 0;
     int samples = 0;
-    double waiting = 0;    // The sum of the fleet's shares that stood at the gate.
+    double waiting = 0;    // The sum of the fleet's shares that waited for the gate.
     bool reached = false;  // A worker has wanted the last clock that the bound allows.
   };
 
   const Ledger& ledger_;
-  const ClientRoster& clients_;
+  ClientRoster& clients_;
   std::optional<Spell> spell_;
 };
 
