@@ -46,6 +46,24 @@ TEST_F(AutoMode, WidensWhileTheBoundHoldsEarlyRowsBack) {
       "a tighter one", [&] { return bound() < 6; }, 30s);
 }
 
+TEST_F(AutoMode, AWiderBoundOpensTheGateAtOnce) {
+  Start(4);
+  MakeSyncsTake(300ms);
+  Await("a wider bound", [&] { return ledger().schedule().rbegin()->bound() == 4; });
+  EXPECT_EQ(bound(), 2);
+  EXPECT_EQ(ledger().horizon(), ledger().minimum() + 4);
+  AwaitProgress();
+  Observe();
+}
+
+TEST_F(AutoMode, ACrowdBeginsUnderTheWidestBound) {
+  plan_.shards = 1;
+  Start(kCrowd);
+  EXPECT_EQ(BoundAt(ledger().schedule(), plan_.bound + 1), 6);
+  Await(
+      "a tighter one", [&] { return bound() < 6; }, 30s);
+}
+
 TEST_F(AutoMode, OutlastsItsCoordinator) {
   plan_.widest_bound.reset();
   Start(4);

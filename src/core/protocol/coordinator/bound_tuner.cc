@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/protocol/wire/fleet_size.h"
+
 namespace paceline {
 namespace {
 
@@ -37,9 +39,13 @@ void BoundTuner::Sample() {
 }
 
 std::optional<int64_t> BoundTuner::Change() const {
-  if (!spell_) return std::nullopt;
+  if (ledger_.state().schedule().empty()) return std::nullopt;
   const pb::ModeChange& mode = *ledger_.state().schedule().rbegin();
-  if (!mode.has_range() || spell_->from < mode.from_clock()) return std::nullopt;
+  if (!mode.has_range()) return std::nullopt;
+  // Among many, some first steps are always slow. See journal/the-first-seconds.md.
+  if (ledger_.state().minimum() == 0 && ledger_.live().size() >= kCrowd)
+    return mode.bound() < mode.range().most() ? std::optional(mode.range().most()) : std::nullopt;
+  if (!spell_ || spell_->from < mode.from_clock()) return std::nullopt;
   const Clock clocks = ledger_.state().minimum() - spell_->from;
   int64_t bound = mode.bound();
   if (clocks >= kClocksToWiden && spell_->waiting > kShareWorthWidening * spell_->samples) {

@@ -322,7 +322,10 @@ void Ledger::AdvanceHorizon(bool start) {
 
   Clock horizon = std::max(state_.highest_clock(), minimum - 1) + state_.settings().window();
   // A later, tighter bound already holds the front back, so nobody can cross its boundary early.
-  const int64_t bound = TightestBoundFrom(state_.schedule(), minimum);
+  const Clock first = state_.rules() >= kRulesWithPromptWidening
+                          ? FirstBindingClock(state_.schedule(), minimum, state_.horizon())
+                          : minimum;
+  const int64_t bound = TightestBoundFrom(state_.schedule(), first);
   if (bound != kAsync) horizon = std::min(horizon, minimum + bound);
   state_.set_horizon(std::max(state_.horizon(), horizon));
 }

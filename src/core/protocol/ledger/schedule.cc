@@ -32,6 +32,17 @@ int64_t TightestBoundFrom(const Schedule& schedule, Clock clock) {
   return tightest;
 }
 
+Clock FirstBindingClock(const Schedule& schedule, Clock minimum, Clock horizon) {
+  Clock first = minimum;
+  for (int i = std::max(0, EntryAt(schedule, minimum)) + 1; i < schedule.size(); ++i) {
+    const bool is_move =
+        schedule[i].has_range() && RangeOf(schedule[i]) == RangeOf(schedule[i - 1]);
+    if (!is_move || schedule[i].from_clock() > horizon + 1) break;
+    first = schedule[i].from_clock();
+  }
+  return first;
+}
+
 std::optional<Clock> FirstLockstepClockFrom(const Schedule& schedule, Clock clock) {
   for (int i = std::max(0, EntryAt(schedule, clock)); i < schedule.size(); ++i) {
     if (schedule[i].bound() == kLockstep) return std::max(clock, schedule[i].from_clock());

@@ -18,6 +18,9 @@ constexpr int64_t kMaxBound = 1'000'000;
 std::optional<int64_t> BoundAt(const Schedule& schedule, Clock clock);
 // The smallest bound at `clock` or after it. kAsync only if there is no bound at all.
 int64_t TightestBoundFrom(const Schedule& schedule, Clock clock);
+// The first clock whose bound still holds the front back. That is the `minimum`, but for bounds
+// that `auto` has since moved, and all of whose clocks the `horizon` has let begin.
+Clock FirstBindingClock(const Schedule& schedule, Clock minimum, Clock horizon);
 std::optional<Clock> FirstLockstepClockFrom(const Schedule& schedule, Clock clock);
 
 // Replaces whatever was scheduled from `boundary` on, and forgets entries long past `minimum`.

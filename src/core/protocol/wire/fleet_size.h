@@ -7,6 +7,8 @@
 
 namespace paceline {
 
+// Among so many workers, some are always late, and their packets cost the coordinator much.
+inline constexpr uint32_t kCrowd = 64;
 inline constexpr int64_t kFullSpeedWorkers = 1000;
 inline constexpr int64_t kFullSpeedShards = 64;
 
