@@ -81,6 +81,15 @@ class _Reader(Closable[tuple[_native.Handle, Catalog]]):
         return self._read(function, queries, timeout)
 
 
+class Latest(_Reader):
+    """Reads as an observer does, over a worker's connections. See journal/the-first-seconds.md."""
+
+    _KIND = "worker"
+
+    def read(self, queries: Queries, *, timeout: float | None = None) -> Read:
+        return self._read("worker_read_latest", queries, timeout)
+
+
 class Snapshot(_Reader):
     """Reads that all hold exactly `version`, which the servers keep until this is closed."""
 

@@ -15,6 +15,7 @@ import paceline
 from paceline._conditions import Assigned, Atom, Condition, Conflict, assign_if
 from paceline._errors import InvalidArgument, RolledBack, Unavailable
 from paceline._kept import Kept, Reader
+from paceline._observer import Latest
 
 TABLE = "paceline.names.v1"  # Its name has the version of its format.
 START = "start"
@@ -49,13 +50,13 @@ def wait_until(is_done: Callable[[], bool], what: str, timeout: float | None = N
 
 
 class _Dated:
-    """An observer that notes the version of its first read, which later ones hold too."""
+    """A reader that notes the version of its first read, which later ones hold too."""
 
-    def __init__(self, observer: paceline.Observer) -> None:
-        self._observer, self.version = observer, 0
+    def __init__(self, reader: Latest) -> None:
+        self._reader, self.version = reader, 0
 
     def read(self, queries: Any, /, **options: Any) -> paceline.Read:
-        read = self._observer.read(queries, **options)
+        read = self._reader.read(queries, **options)
         self.version = self.version or read.version
         return read
 
@@ -65,6 +66,8 @@ class Records:
 
     def __init__(self, worker: paceline.Worker, observer: paceline.Observer) -> None:
         self.worker, self.observer, self._kept = worker, observer, Kept(TABLE)
+        # A fleet changes a record all at once, and its observers would all dial that one's server.
+        self._latest = Latest((worker._handle, worker._catalog))
         self.timeout: float | None = None  # Of each wait in the call that is under way.
         self.since = self.version()  # No write succeeds after a later rollback.
         self.was_rolled_back = False  # The script has been told so.
@@ -209,7 +212,7 @@ class Records:
         claim, has_claim, overdue = Claim(self, min(names)), False, None
         try:
             while True:
-                watched, reader = [*names, *watching], _Dated(self.observer)
+                watched, reader = [*names, *watching], _Dated(self._latest)
                 found = self._read_each(watched, reader)
                 condition = Condition(self.since, reader.version or self.version(), watched=watched)
                 try:

@@ -7,6 +7,7 @@
 #include "client/observer_state.h"
 #include "client/read.h"
 #include "client/row_listing.h"
+#include "client/worker_state.h"
 #include "core/model/moving_average.h"
 #include "core/protocol/ledger/schedule.h"
 
@@ -65,7 +66,17 @@ Read ReadIn(const Snapshot::State& snapshot, std::span<const TableKeys> tables, 
   return Read(std::make_shared<const Read::State>(std::move(read)));
 }
 
+Read ReadLatest(Driver& driver, const std::vector<Query>& queries, Deadline deadline) {
+  driver.Barrier(deadline);
+  return Read(std::make_shared<const Read::State>(
+      ReadAfresh(driver, Resolve(driver, queries), std::nullopt, PresentBound(driver), deadline)));
+}
+
 }  // namespace
+
+Read Worker::read_latest(const std::vector<Query>& queries, Timeout timeout) {
+  return ReadLatest(state_->driver, queries, DeadlineAfter(timeout));
+}
 
 Observer::State::State(const std::string& job) : driver(job, Role::kWorker) {
   driver.OnTick(std::bind_front(&State::RenewHolds, this));
@@ -157,12 +168,10 @@ std::vector<TableInfo> Observer::tables(Timeout timeout) {
 Read Observer::read(const std::vector<Query>& queries, Timeout timeout) {
   Driver& driver = state_->driver;
   const Deadline deadline = DeadlineAfter(timeout);
-  driver.Barrier(deadline);
-  const std::vector<TableKeys> tables = Resolve(driver, queries);
   try {
-    return Read(std::make_shared<const Read::State>(
-        ReadAfresh(driver, tables, std::nullopt, PresentBound(driver), deadline)));
+    return ReadLatest(driver, queries, deadline);
   } catch (const ReadTooSlow&) {
+    const std::vector<TableKeys> tables = Resolve(driver, queries);
     return ReadIn(*TakeSnapshot(state_, {}, deadline), tables, deadline);
   }
 }

@@ -23,6 +23,14 @@ paceline_result paceline_observer_read(paceline_observer* observer, const paceli
   });
 }
 
+paceline_result paceline_worker_read_latest(paceline_worker* worker, const paceline_rows* queries,
+                                            size_t count, double timeout, paceline_read** read) {
+  return Guard([&] {
+    *read =
+        new paceline_read(worker->object.read_latest(Queries(queries, count), Seconds(timeout)));
+  });
+}
+
 paceline_result paceline_observer_snapshot(paceline_observer* observer, bool may_be_older,
                                            double timeout, paceline_snapshot** snapshot) {
   return Guard([&] {
