@@ -60,6 +60,7 @@ struct Scenario {
   uint32_t key_sets = 4;  // 0 for new keys at every step.
   uint32_t marked_shards = Job::kMaxShards;
   bool host_groups = true;
+  bool observers = false;
   bool catch_up = true;
   bool trim = false;
   bool closed_loop = false;

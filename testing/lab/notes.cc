@@ -23,6 +23,8 @@ A scenario's fields, with their defaults:
       Wait for each acknowledgement. Spread the workers' starts over one step
   host_groups = true, workers_per_host
       With a number, so many workers make a named group
+  observers = false
+      Each worker has an idle observer too, as in the PyTorch adapter
   previews = false, bits = 32 ("auto" with previews)
       As for a worker. The checker's marks stay exact
   read_tables = true, cached_reads = false, prefetch = previews
