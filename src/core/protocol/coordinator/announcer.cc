@@ -1,6 +1,7 @@
 #include "core/protocol/coordinator/announcer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/protocol/coordinator/stray_workers.h"
 #include "core/protocol/coordinator/views.h"
@@ -137,7 +138,8 @@ void Announcer::SendViewsTo(const std::function<bool(const Client&)>& is_concern
     if (clients_.IsPresent(*client) && is_concerned(*client))
       hosts[CarrierFor(*client)].push_back(client.get());
   }
-  for (const auto& [aggregator, workers] : hosts) {
+  // Hosts come before those that have no aggregator, since each of their packets frees more.
+  for (const auto& [aggregator, workers] : std::views::reverse(hosts)) {
     if (aggregator == 0 || workers.size() == 1) {
       for (Client* client : workers) SendView(*client);
       continue;
@@ -155,6 +157,11 @@ void Announcer::SendViewsTo(const std::function<bool(const Client&)>& is_concern
 
 void Announcer::SendViewsToAll() {
   SendViewsTo([](const Client&) { return true; });
+}
+
+// Each script of the adapter has an observer too.
+void Announcer::AnnounceWave() {
+  SendViewsTo([](const Client& client) { return client.beat.has_worker(); });
 }
 
 void Announcer::Acknowledge(const pb::Manifest& manifest) {

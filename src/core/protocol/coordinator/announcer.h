@@ -26,6 +26,7 @@ class Announcer {
   void OnBeat(Client& client);
   void SendView(Client& client);
   void SendViewsToAll();
+  void AnnounceWave();
   void AnswerBarriers();
   void set_waiting_for(std::string text) { waiting_for_ = std::move(text); }
 

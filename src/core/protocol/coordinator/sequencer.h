@@ -32,6 +32,8 @@ class Sequencer {
   Sequencer& operator=(const Sequencer&) = delete;
 
   void OnClientBeat(Sender from, pb::Envelope envelope, Peer via = 0);
+  // Whether that client has beaten here itself, and has not hung up since.
+  bool IsConnected(Peer client) const;
   void OnReplicaBeat(ReplicaRoster::Position at);
   void OnFilled(Peer from, const pb::Filled& filled);
   void OnSeenSending(Peer peer) { clients_.OnSeenSending(peer); }
