@@ -25,6 +25,7 @@ class StepReader {
   // `step` is the latest that the worker has begun.
   void Prefetch(std::span<const TableKeys> tables, const OpenStep& step);
   EarlyRows& early() { return early_; }
+  const ReadEpoch& epoch() const { return epoch_; }
   void NotePush(const OpenStep& step, std::span<const TableRows> updates);
 
  private:

@@ -46,6 +46,7 @@ class TowerReads {
   StepReader& reader_;
   HintMaker hint_maker_;
   bool asks_for_previews_ = false;
+  std::optional<ReadEpoch::Mark> read_in_;
   std::set<TableId> pushed_;  // The tables that the last step has trained,
   Version pushed_in_ = 0;     // and their epoch.
 };

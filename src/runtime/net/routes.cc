@@ -25,9 +25,10 @@ void Routes::Introduce(const pb::Node& node) {
 void Routes::Send(Peer to, Payload frame, bool urgent) {
   std::unique_lock lock(mutex_);
   if (auto deferred = deferred_.extract(to)) {
-    std::ranges::move(frame, std::back_inserter(deferred.mapped()));
-    frame = std::move(deferred.mapped());
-    urgent = false;  // Those frames must not overtake.
+    // Frames that are not urgent must not overtake.
+    urgent = deferred.mapped().urgent && (urgent || frame.empty());
+    std::ranges::move(frame, std::back_inserter(deferred.mapped().frames));
+    frame = std::move(deferred.mapped().frames);
   }
   if (frame.empty()) return;
   const auto found = connections_.find(to);
@@ -44,9 +45,11 @@ void Routes::Disconnect(Peer peer) {
   for (const auto& connection : found->second) connection->Break();
 }
 
-bool Routes::Defer(Peer to, Payload frame) {
+bool Routes::Defer(Peer to, Payload frame, bool urgent) {
   const std::scoped_lock lock(mutex_);
-  std::ranges::move(frame, std::back_inserter(deferred_[to]));
+  Deferred& deferred = deferred_[to];
+  deferred.urgent = deferred.urgent && urgent;
+  std::ranges::move(frame, std::back_inserter(deferred.frames));
   return !std::exchange(flush_due_, true);
 }
 

@@ -25,7 +25,7 @@ class Routes {
   void Introduce(const pb::Node& node);
   void Send(Peer to, Payload frame, bool urgent = false);
   // Keeps the frame for the next Send to that peer, or for Flush. True if a Flush is now due.
-  bool Defer(Peer to, Payload frame);
+  bool Defer(Peer to, Payload frame, bool urgent);
   void Flush();
   void Disconnect(Peer peer);
 
@@ -61,6 +61,11 @@ class Routes {
     std::optional<Failure> failure;
   };
 
+  struct Deferred {
+    Payload frames;
+    bool urgent = true;  // All of them.
+  };
+
   static std::string Describe(const Node& node);
   static void NoteFailure(Node& node, const Failure& failure);
   void Hold(Peer to, Payload frame);
@@ -70,7 +75,7 @@ class Routes {
 
   mutable std::mutex mutex_;
   absl::flat_hash_map<Peer, Node> nodes_;
-  absl::flat_hash_map<Peer, Payload> deferred_;
+  absl::flat_hash_map<Peer, Deferred> deferred_;
   bool flush_due_ = false;
   // The last is the newest, which is used: an older one may lead to a process that is gone.
   absl::flat_hash_map<Peer, std::vector<std::shared_ptr<Connection>>> connections_;

@@ -12,7 +12,8 @@ Client::Client(const Surroundings& job, std::string name, Role role, std::string
 
 void Client::Boot() {
   session_.emplace(SessionConfig{peer(), job_.coordinators, job_.plan.shards, worker_name_,
-                                 job_.plan.turn_free_bytes, worker_name_.starts_with("unnamed")},
+                                 job_.plan.turn_free_bytes, worker_name_.starts_with("unnamed"),
+                                 job_.plan.crowd},
                    *this, static_cast<AggregatorHost*>(this));
 }
 

@@ -38,7 +38,8 @@ class ClientOracle {
   void OnStepRead(const OpenStep& step, const ReadResult& result);
   void OnSharedCopy(const OpenStep& step, const TableKeys& table, std::span<const float> values,
                     const SharedCopy& copy, Version floor);
-  void OnPreview(const OpenStep& step, const Rows& values, Version reported, Version floor);
+  void OnPreview(Peer session, const OpenStep& step, const Rows& values, Version reported,
+                 Version floor, bool has_older_parts);
   void OnCachedValue(Peer session, const OpenStep& step, const std::string& table, size_t cell,
                      float value, Version reported);
 

@@ -72,9 +72,14 @@ bool CouldBeTrained(double fall, std::span<const PushedStep* const> steps, size_
   return fall >= -slack && fall <= most + slack;
 }
 
-bool IsBuiltOn(const History& history, Version version, const Rows& values, ShardIndex shard) {
+bool IsBuiltOn(const History& history, Version version, const Rows& values, ShardIndex shard,
+               std::span<const PushedStep* const> owed) {
   const ReferenceModel& model = history.at(version).model;
   std::vector<const PushedStep*> unsaved = history.Unsaved(version);
+  std::vector<const PushedStep*> hinted;
+  std::ranges::copy_if(owed, std::back_inserter(hinted),
+                       [&](const PushedStep* step) { return step->saved_at > version; });
+  std::erase_if(unsaved, [&](const PushedStep* it) { return std::ranges::count(hinted, it) > 0; });
   // A preview mostly holds the oldest, so the search takes those first.
   std::ranges::stable_sort(unsaved, {}, &PushedStep::seen_version);
   std::vector<Amounts> steps(unsaved.size());
@@ -87,11 +92,13 @@ bool IsBuiltOn(const History& history, Version version, const Rows& values, Shar
       if (!model.Has(table)) return false;
       const double rise = cells[cell] - model.Value(table, cell);
       if (table == kWeights) {
+        if (!hinted.empty()) return false;  // Those steps may have left this row cold.
         if (!CouldBeTrained(-rise, unsaved, cell, kRounding + model.Slack(table, cell)))
           return false;
         continue;
       }
       wanted.push_back(rise);
+      for (const PushedStep* step : hinted) wanted.back() -= UpdateOf(*step, table, cell);
       total.push_back(0);
       for (size_t i = 0; i < unsaved.size(); ++i)
         total.back() += steps[i].emplace_back(UpdateOf(*unsaved[i], table, cell));
@@ -101,10 +108,10 @@ bool IsBuiltOn(const History& history, Version version, const Rows& values, Shar
 }
 
 std::optional<uint32_t> UnsoundShard(const History& history, const Rows& values, Version reported,
-                                     uint32_t shards) {
+                                     uint32_t shards, std::span<const PushedStep* const> owed) {
   for (uint32_t shard = 0; shard < shards; ++shard) {
     Version version = reported;
-    while (!IsBuiltOn(history, version, values, {shard, shards})) {
+    while (!IsBuiltOn(history, version, values, {shard, shards}, owed)) {
       if (++version > history.latest()) return shard;
     }
   }
@@ -113,11 +120,12 @@ std::optional<uint32_t> UnsoundShard(const History& history, const Rows& values,
 
 }  // namespace
 
-void RequireSoundPreview(const History& history, const Rows& values, Version reported) {
+void RequireSoundPreview(const History& history, const Rows& values, Version reported,
+                         std::span<const PushedStep* const> owed) {
   const uint32_t shards = history.ShardsAt(reported);
-  const std::optional<uint32_t> shard = UnsoundShard(history, values, reported, shards);
+  const std::optional<uint32_t> shard = UnsoundShard(history, values, reported, shards, owed);
   const uint32_t later = history.ShardsAt(reported + 1);
-  Require(!shard || (later != shards && !UnsoundShard(history, values, reported, later)),
+  Require(!shard || (later != shards && !UnsoundShard(history, values, reported, later, owed)),
           "P2: shard {}'s preview is not version {} and unsaved steps, once each: {}",
           shard.value_or(0), reported, values);
 }

@@ -39,6 +39,7 @@ class CommandQueue {
   bool Withdrawing() const;
   // Whether a write whose caller has given up may still take effect.
   bool HasStrayWrite() const;
+  bool idle() const { return pending_.empty() && later_writes_.empty() && looking_up_.empty(); }
   // The latest request for a stop that is on its way, or null.
   const pb::Command::Stop* PendingStop() const;
 

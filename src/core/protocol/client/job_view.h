@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "core/model/table_spec.h"
+#include "core/protocol/wire/fleet_size.h"
 #include "core/protocol/wire/message.h"
 
 namespace paceline {
@@ -22,7 +23,10 @@ struct JobView {
   float pace_seconds = 0;
   bool has_reached_shards = false;            // A primary of each has answered.
   size_t turn_free_bytes = size_t{64} << 10;  // Larger slices and answers wait for a turn.
+  uint32_t crowd =
+      kCrowd;  // Among so many live workers, clients spare the coordinator their beats.
 
+  bool IsCrowded() const { return ledger.live_workers() >= crowd; }
   // 0 while the shard has none.
   Peer PrimaryOf(uint32_t shard) const {
     if (replicas.empty() || placement.shards(static_cast<int>(shard)).term() == 0) return 0;

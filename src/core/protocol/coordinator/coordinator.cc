@@ -42,6 +42,8 @@ void Coordinator::OnMessage(Sender from, Message message) {
   pb::Envelope& envelope = message.envelope;
   if (envelope.has_client_beat()) {
     OnClientBeat(from, std::move(message));
+  } else if (envelope.has_bundle() && from.role == Role::kWorker) {
+    OnBeatsOfHost(std::move(*envelope.mutable_bundle()));
   } else if (envelope.has_status_request()) {
     OnStatusRequest(from, envelope.status_request());
   } else if (envelope.has_sending()) {
@@ -67,6 +69,19 @@ void Coordinator::OnClientBeat(Sender from, Message message) {
       std::ranges::find(config_.coordinators, keeper_.record().holder(), &pb::Node::name);
   if (holder == config_.coordinators.end() || holder->name() == config_.name) return;
   host_.Send(PeerOfNode(holder->name()), WrapForRelay(from, std::move(message)));
+}
+
+void Coordinator::OnBeatsOfHost(pb::Bundle bundle) {
+  for (pb::Bundle::Item& item : *bundle.mutable_items()) {
+    if (!item.envelope().has_client_beat()) throw InvalidArgument("a bundle holds more than beats");
+    // A beat that its worker's end has overtaken must not bring it back.
+    if (!sequencer_ || !sequencer_->IsConnected(item.worker())) continue;
+    try {
+      sequencer_->OnClientBeat({item.worker(), Role::kWorker}, std::move(*item.mutable_envelope()));
+    } catch (const InvalidArgument&) {
+      continue;  // The aggregator is not at fault. The worker will beat directly, and be told.
+    }
+  }
 }
 
 void Coordinator::OnRelay(Peer from, Message message) {

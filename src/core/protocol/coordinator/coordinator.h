@@ -34,6 +34,7 @@ class Coordinator {
 
  private:
   void OnClientBeat(Sender from, Message message);
+  void OnBeatsOfHost(pb::Bundle bundle);
   void OnReplicaBeat(Peer from, pb::ReplicaBeat beat);
   void OnRelay(Peer from, Message message);
   void OnNodeMessage(Peer from, Message& message);

@@ -18,6 +18,15 @@ static_assert(kPrimaryWaitsForHints < kRelayWaitsForShards &&
 inline constexpr int kSlowestShardPerMedian = 3;
 inline constexpr Duration kLeastShardWait = 50ms;
 
+// Of so many shards, one's last preview may stand in for it. When no more than those lack, they get
+// a part of the time that the others took. See journal/late-shards.md.
+inline constexpr uint32_t kShardsPerOlderPart = 8;
+inline constexpr int kWaitPerGrace = 4;
+inline constexpr Duration kLeastShardGrace = 4ms;
+
+// A relay's requests share the packets of its host's hints, if those are summed within this.
+inline constexpr Duration kRequestsWaitForHints = 20ms;
+
 // Seconds that came over the wire.
 inline Duration PatienceFrom(float seconds) {
   constexpr float kLongest = 60;

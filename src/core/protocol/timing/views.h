@@ -19,6 +19,11 @@ constexpr Duration kLongestWithoutView = 3 * kSessionTick;
 // A client that no view has shown to be heard for this long turns to every coordinator. Scaled.
 constexpr Duration kCoordinatorSilenceForClient = 7 * kSessionTick;
 
+// In a crowd, a client that is no worker and has asked nothing for this long beats so many times
+// more rarely. The views that it gets are then up to a second and a half old.
+constexpr Duration kIdleBeforeRest = 1s;
+constexpr int kRestingSlowness = 16;
+
 // A step reads nothing on an older view than this, and a rollback takes at least as long.
 // So a worker that is cut off does not read what a finished rollback has undone.
 constexpr Duration kViewLease = 2s;

@@ -19,6 +19,7 @@ class AggregatorHost {
 
   // Runs `work` beside the session and other work.
   virtual void Run(std::function<void()> work, std::function<void()> done) = 0;
+  // A worker that has joined no group has no timer, and must make do with its ticks.
   virtual void Schedule(Duration delay, std::function<void()> event) = 0;
   // Finds or becomes the aggregator of each of so many ranks, from now on.
   virtual void SeekAggregators(size_t ranks) = 0;
