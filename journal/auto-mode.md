@@ -14,7 +14,7 @@ all carry the schedule already, so this way only a rollback and the check of a c
 **A move is a field of the manifest.** A command would need a session, a sequence number and an outcome that nobody awaits. The ledger applies the field as it does an operator's change,
 at the horizon plus one, and before the round's commands, so the operator has the last word. Moves are no events: at 20 clocks a second they would push the failovers out of the list.
 
-**It doubles, and comes down by ones.** A wider bound frees nobody until the minimum has passed its boundary, s + 1 clocks later. By ones, 3 to 8 would take some 40 clocks.
+**It doubles, and comes down by ones.** A wider bound frees nobody until the minimum has passed its boundary, s + 1 clocks later. By ones, 3 to 8 would take some 40 clocks. [That wait is gone since](the-first-seconds.md#the-gate).
 Waits that the window causes are not counted, since no bound ends them. The thresholds, 2% over two clocks and 32 clocks unused, are first guesses and were not tuned.
 
 **The window stays at 4**, since it is a worker's memory. A window of 8 gave 18.1% in the first row below, against 16.5%, which is near the noise.

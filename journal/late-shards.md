@@ -41,7 +41,18 @@ The request now leaves in the packet of the host's hint, often long before the r
 
 ## What each gains
 
-RESULTS
+`crowd` is a quarter of the race with 800 workers, with links and packets that are four times as slow. It ran on a quiet machine of 32 cores, two runs side by side, for 9 s each, with switches in one build.
+For the stalls, a script froze each server's replicas in spells of about 25 ms: two servers for a quarter of the time, and the others for 3%.
+
+| | goodput in three runs, % | ms from the release until a worker has its preview: medians | with stalls, % | ms |
+|---|---|---|---|---|
+| Before | 30.3, 30.3, 33.1 | 79, 71, 67 | 27.0, 30.5, 28.7 | 85, 80, 79 |
+| **With all of this and of [the coordinator's load](one-release-a-host.md#observers)** | **36.4, 35.8, 35.2** | 56, 56, 56 | **37.8, 35.5, 36.7** | 55, 60, 55 |
+| That, but no older parts | 32.6, 34.2, 34.9 | 62, 54, 59 | 34.7, 32.1, 33.7 | 65, 69, 67 |
+| That, but requests by themselves | 34.1, 35.3, 34.7 | 61, 57, 60 | | |
+
+So older parts gain a tenth with stalls, where 0.7 of a preview's 16 parts were older. Without stalls 0.4 were, and the gain of 5% is hardly beyond the noise. So is the 3% of the shared packets.
+The model has no delay on its links, and its tail is far shorter than the real machines' was.
 
 ## Not built
 

@@ -25,6 +25,6 @@ We showed this apart from Paceline: 16 connections wrote 45 KB each through `tbf
 | A window for urgent parts, across connections | Not built. It needs the queue's size, which nobody tells us, or costs a round trip. Previews, rows and beats would each need one too |
 | **Ask the kernel to try again** | Built. Setting that option pushes what is unsent, within the connection's window and pacing |
 
-After each write the transport asks whether bytes are unsent. If so it nudges the socket every 4 ms, until they have left or have not moved for 200 ms. Loopback connections skip this.
+After each write the transport asks whether bytes are unsent. If so it nudges the socket every 4 ms, until they have left or have not moved in 50 tries. Loopback connections skip this.
 
-[A shorter clock](shorter-clock.md) has what it gains.
+[A shorter clock](shorter-clock.md) has what it gains. Its test gives a route a timeout of 100 s, so that only a nudge can deliver a burst in time.

@@ -36,4 +36,7 @@ The simulator shows both cases. With 800 workers on 64 shards, fresh examples th
 ## Where previews do not pay
 
 With 8 workers, steps of 15 MB and all on one machine, [previews and early rows were slower than exact reads](many-ids.md#distinct-rows-in-the-new-adapter): 19 to 23% goodput against 26%. The servers' commits bind there, and previews only add work.
-The coordinator grants them whenever a commit takes over a 32nd of a lap, so it does not see this. It would have to try both for some waves and keep the quicker. That is not built.
+The coordinator grants them whenever a commit takes over a 32nd of a lap, so it does not see this. We had blamed the gate, but in a trace it was the making: a preview of 10 MB a shard took as long as the commit.
+
+So the quorum now tries. After 32 waves, if the workers' reads take over 40 ms and over half as long as a commit, it times 12 waves with previews and 12 without, and keeps the quicker way.
+It tries the other again after 128 waves, and ever more rarely while that loses. A fleet of 64 or more never tries: previews have always won there, and a trial would cost it over a second.

@@ -44,4 +44,4 @@ It also needs eight machines. The coordinator stays where it is, since a takeove
 On 64 servers it never settled. It moved a primary 24 times in one job of 105 s, 13 of them with no load, and one shard's three times in 40 s. Our traces had covered 10 s, and over longer times the late machines change.
 In races of 400 workers the clock took 118, 109, 131, 138 and 143 ms with 0, 4, 6, 12 and 23 moves. Noisy machines would cause both, and we have no pair with the rule off. So nothing showed a gain, and each move abandons a round.
 
-The tail is still there. Another try should move primaries between rounds, only while waves wait for them, and bring none home in a pass. It needs paired runs on one set of machines.
+[Late shards](late-shards.md) has what we did instead. Another try should move primaries between rounds, only while waves wait for them, and bring none home in a pass. It needs paired runs on one set of machines.
