@@ -29,6 +29,16 @@ class Transforms:
         self._pools: tuple[ThreadPoolExecutor, ProcessPoolExecutor] | None = None
         self._running: dict[Hashable, Future[Any]] = {}
 
+    def open(self) -> None:
+        """Between steps: a large process may take a second to fork, and a slow step is given up."""
+        if self._pools is not None:
+            return
+        # They are forked, as a DataLoader's are, so the function may be a closure.
+        context = multiprocessing.get_context("fork")
+        pool = ProcessPoolExecutor(self._processes, context, _begin, (self._transform,))
+        pool.submit(int).result()  # It forks at its first task.
+        self._pools = ThreadPoolExecutor(self._processes, "paceline-transform"), pool
+
     def keep_only(self, batches: list[Batch]) -> None:
         """Starts on these, in their order, and forgets the others."""
         kept = {batch.key: self._start(batch) for batch in batches}
@@ -54,12 +64,7 @@ class Transforms:
         self._pools = None
 
     def _start(self, batch: Batch) -> Future[Any]:
-        if self._pools is None:
-            # They are forked, as a DataLoader's are, so the function may be a closure.
-            context = multiprocessing.get_context("fork")
-            pool = ProcessPoolExecutor(self._processes, context, _begin, (self._transform,))
-            pool.submit(int)  # It forks at its first task, which must come from the loop's thread.
-            self._pools = ThreadPoolExecutor(self._processes, "paceline-transform"), pool
+        assert self._pools is not None
         if batch.key not in self._running:
             threads, pool = self._pools
             self._running[batch.key] = threads.submit(_carry, pool, batch.data)
