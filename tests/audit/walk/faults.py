@@ -19,7 +19,7 @@ AFTERSHOCKS = ["power_cut", "kill_host", "kill_host", "cut_host", "pause_host", 
 AFTERSHOCKS += [f"kill_{role}" for role in ROLES]
 KINDS = [
     *(f"{verb}_{it}" for verb in ("kill", "pause") for it in ("worker", "machine", "host", *ROLES)),
-    *("pause_reader", "power_cut", "no_majority", "move"),
+    *("pause_reader", "power_cut", "no_majority", "move", "lose_host"),
     *("old_disk", "empty_disk", "damaged_disk", "power_cut_and_disk"),
     *("cut_host", "cut_machine", "cut_links", "cut_node", "one_way_in", "one_way_out", "split"),
     *("lossy", "slow_link", "resets"),
@@ -43,8 +43,16 @@ def pause(pids):
 
 class Hosts(Rig):
     def __init__(self, options):
-        self.ext4, self.has_spares = options.ext4, "spares" in options.init
-        super().__init__(options.servers, machines=3, init=options.init, disk="1g")
+        self.ext4, spares = options.ext4, options.spare_hosts
+        self.has_spares = bool(spares) or "spares" in options.init
+        self.has_successors = self.has_spares or bool(options.reshards)
+        super().__init__(options.servers + spares, 3, init=options.init, disk="1g", spares=spares)
+        self.spares = self.servers[options.servers :]
+
+    def well(self):
+        status = self.status()
+        states = {node["state"] for node in status.get("nodes", [])}
+        return status.get("can_commit") and states <= {"ok", "retired"}
 
     def start(self, host):
         if self.ext4 and not os.path.exists(f"{host}.img"):
@@ -113,7 +121,7 @@ class Faults:
         return self.random.choice([it for it in nodes if it["leader"]] * 4 + nodes)
 
     def host_of(self, node):
-        return next(it for it in self.hosts.servers if f"{self.hosts.ip[it]}:" in node["address"])
+        return next(it for it in self.hosts.hosts if f"{self.hosts.ip[it]}:" in node["address"])
 
     def leading_host(self):
         return self.host_of(self.node("coordinator"))
@@ -181,7 +189,7 @@ class Faults:
         began = time.monotonic()
 
         def undo():
-            if len(pids) == 2 and self.is_alone and not self.hosts.has_spares:
+            if len(pids) == 2 and self.is_alone and not self.hosts.has_successors:
                 self.note("down", t0=began)
             wake()
 
@@ -193,11 +201,12 @@ class Faults:
 
     # Disks.
 
-    def take_disk(self, cuts_power):
+    def take_disk(self, cuts_power, among=None):
         """That of a host which is now off, or None if the job could not spare one."""
         if self.has_lost_disk or not self.is_well:
             return None
-        self.has_lost_disk, host = True, self.random.choice(self.hosts.servers)
+        hosts = [it for it in self.hosts.servers if among is None or it in among]
+        self.has_lost_disk, host = True, self.random.choice(hosts)
         self.hosts.off(*(self.hosts.servers if cuts_power else [host]))
         return host
 
@@ -210,6 +219,14 @@ class Faults:
         if is_old and os.path.exists(f"old-{host}/{part}"):
             sh(f"cp -a old-{host}/{part or '.'} disk-{host}/")
         sh(f"sync -f disk-{host}")
+
+    def lose_host(self):
+        """For good, if a spare machine has no role yet."""
+        used = {self.host_of(it) for it in self.status["nodes"] if it["shard"] is not None}
+        unused = set(self.hosts.spares).intersection(self.hosts.servers) - used
+        if unused and (host := self.take_disk(cuts_power=False, among=used)):
+            self.hosts.servers.remove(host)
+            self.note("lost", host=host)
 
     def old_disk(self):
         self.empty_disk(is_old=True)

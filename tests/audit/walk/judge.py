@@ -15,6 +15,7 @@ ALARMS = {
     "crash": "a client raised",
     "hung": "a client hung",
     "stuck": "P5 the job did not resume",
+    "no_reshard": "a reshard never ended",
     "window": "more than `window` steps are unacknowledged",
 }
 BOUNDS = {"lockstep": [0], "async": [None], "auto": range(3, 9), "auto:1-4": range(1, 5)}
@@ -105,7 +106,25 @@ def table_options(history):
     counts["large rounds"] = sum(bool(it["flood"] and it["saved"]) for it in pushes.values())
     looks = [look for look in history.looks if "held" in look]
     origins = {era: look for era, look in history.origins.items() if "held" in look}
-    return judge_options.judge(looks, pushes, erasures, origins, counts)
+    moves = [dict(it, done=True) for it in history.of("faults0", "reshard1")]
+    (start,) = history.of("declare0", "declared")
+    return judge_options.judge(
+        looks, pushes, erasures, origins, counts, old_rows=start["old_rows"], reshards=moves
+    )
+
+
+def reshards(history):
+    ended = history.of("faults0", "reshard1")
+    history.counts["hosts lost for good"] = len(history.of("faults0", "lost"))
+    for begin, end in itertools.zip_longest(history.of("faults0", "reshard0"), ended):
+        if not end:
+            yield "a reshard never ended", begin
+            continue
+        history.counts[
+            "reshards" if end["wanted"] == begin["wanted"] else "reshards abandoned"
+        ] += 1
+        if end["shards"] != end["wanted"]:
+            yield "the job has other shards than its reshard reported", begin, end
 
 
 def gate(history):
@@ -220,6 +239,7 @@ def outages(history):
 
 
 RULES = steps, items, assignments, table_options, gate, modes_and_rates, status, barriers, outages
+RULES += (reshards,)
 
 
 def judged(records):

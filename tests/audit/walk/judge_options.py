@@ -4,12 +4,23 @@ import collections
 
 CLAMP, MAX_NORM = (-0.5, 0.25), 2.3
 MAX_ROWS, PER_STEP, FLOOD = 6000, 8, 30_000
+OLD = 1 << 40
+DIVIDED = ("sized", "flood", "churn")  # A reshard divides their max_rows anew.
 # The most that a row is off, as a share of its norm, after being rounded twice.
 ERRORS = {32: 0, 16: 0.008, 8: 0.03, 4: 0.45, "auto": 0.45, 2: 1.6}
 
 
 def step_id(lane, seq):
     return (lane << 24) + seq
+
+
+def old_rows_of(step, count):
+    """The rows, of those that the table `gone` has from the start, to which a step adds 1."""
+    return [OLD + (step * 2654435761 + 7919 * i) % count for i in range(4)]
+
+
+def weight(key):
+    return (key - OLD) * 40503 % 65521 + 1
 
 
 def within_limits(extremes, slack):
@@ -34,6 +45,12 @@ def wrong_steps(seen, steps):
         yield "a rounded tower is not the sum of its steps", count, noise, len(steps)
     if not within_limits(seen["extremes"], 0):
         yield "a saved weight is beyond its constraints", seen["extremes"]
+
+
+def wrong_old_rows(seen, steps, count):
+    total = sum(weight(key) for step in steps for key in old_rows_of(step, count))
+    if seen["old"] != [count, total]:
+        yield "a large table is not the sum of its steps", seen["old"], count, total
 
 
 def wrong_sizes(seen, steps):
@@ -77,7 +94,7 @@ def may_lie_between(erasure, *looks):
     return has_begun and (not erasure["done"] or erasure["t"] > min(it["t0"] for it in looks))
 
 
-def judge(looks, pushes, erasures, origins, counts):
+def judge(looks, pushes, erasures, origins, counts, *, old_rows, reshards):
     """Yields a rule and its details for each breach.
 
     Each look has its `era` and its `held` steps. `origins` has the look that began each era.
@@ -92,6 +109,7 @@ def judge(looks, pushes, erasures, origins, counts):
             had -= set(origin["options"]["gone"])
         mine = [it for it in erasures if it["era"] == look["era"]]
         wrong = [*wrong_steps(seen, steps), *wrong_sizes(seen, steps)]
+        wrong += wrong_old_rows(seen, steps, old_rows)
         wrong += wrong_erasures(look, steps, mine, had)
         for rule, *details in wrong:
             yield rule, look["kind"], look["v"], look["t0"], *details
@@ -105,5 +123,7 @@ def judge(looks, pushes, erasures, origins, counts):
             names = [name for name, it in seen["digests"].items() if it != theirs[name]]
             if twin["v"] != look["v"] and any(may_lie_between(it, twin, look) for it in mine):
                 names = [name for name in names if name not in ("gone", "churn")]
+            if twin["v"] != look["v"] and any(may_lie_between(it, twin, look) for it in reshards):
+                names = [name for name in names if name not in DIVIDED]
             if names:
                 yield "two copies differ", names, *((it["kind"], it["v"]) for it in (twin, look))

@@ -17,6 +17,7 @@ import judge
 import record
 from faults import AFTERSHOCKS, KINDS, Faults, Hosts
 from record import WORKERS
+from resharding import Resharder
 
 NAMES = [f"worker{lane}" for lane in range(WORKERS)]
 READERS = ["observer0", "follower0"]
@@ -48,6 +49,9 @@ class Run:
         self.faults.status = self.hosts.status()
         for host in self.hosts.servers:
             self.hosts.copy_disk(host)
+        self.resharder = Resharder(self.hosts, self.options.reshards, self.note)
+        if self.options.reshards:
+            self.resharder.start()
 
     def heal(self):
         self.hosts.heal()
@@ -108,6 +112,9 @@ class Run:
 
     def finish(self):
         self.heal()
+        self.resharder.ends.set()
+        if self.options.reshards:
+            self.resharder.join(200)
         self.hosts.until(self.hosts.well, 60)
         time.sleep(2)
         self.stop(["operator0"])
@@ -131,6 +138,9 @@ def main():
     option("--calm", type=float, default=1, help="scales the time between faults and commands")
     option("--ext4", action="store_true", help="a host that is cut loses its unsynced writes")
     option("--servers", type=int, default=3)
+    option("--spare-hosts", type=int, default=0, help="give it with --set replace_timeout=8")
+    option("--reshards", type=int, nargs="*", default=[], help="shard counts to move among")
+    option("--old-rows", type=int, default=60_000, help="3 shards of these make a large table")
     option("--init", default="--shards 3", help="options of `paceline init`")
     option("--set", nargs="*", default=[], help="settings of the job")
     option("--modes", nargs="+", default=MODES)

@@ -7,13 +7,25 @@ import hashlib
 import random
 
 import numpy as np
-from judge_options import CLAMP, FLOOD, MAX_NORM, MAX_ROWS, PER_STEP, step_id
+from calls import OPTIONS
+from judge_options import (
+    CLAMP,
+    FLOOD,
+    MAX_NORM,
+    MAX_ROWS,
+    OLD,
+    PER_STEP,
+    old_rows_of,
+    step_id,
+    weight,
+)
 
 import paceline
 
 NOISY_KEYS = np.arange(300)
 WIDTH = 64
 TOWER = 8192
+GONE_WIDTH = 16
 CONSTRAINED = {"fenced": NOISY_KEYS[:40], "fenced_tower": None}
 ROUNDED = ("rough", "rough_tower", "fenced", "churn")
 # Each moves a weight by exactly its gradient, since no square adds to such an accumulator.
@@ -31,7 +43,9 @@ def declare(worker):
     limits = {"clamp": CLAMP, "max_norm": MAX_NORM, "optimizer": paceline.Adam(0.3)}
     worker.sparse("sized", 1, max_rows=MAX_ROWS)
     worker.sparse("packed", 2, store_bf16=True)
-    worker.sparse("gone", 1)
+    worker.sparse("gone", GONE_WIDTH)
+    old = OLD + np.arange(OPTIONS.old_rows)
+    worker.assign({"gone": (old, np.zeros((len(old), GONE_WIDTH)))})
     worker.sparse("flood", 1, max_rows=6 * FLOOD)
     worker.sparse("rough", WIDTH, **exact)
     worker.dense("rough_tower", TOWER, **exact)
@@ -60,7 +74,7 @@ def updates(lane, seq):
     pushed = {
         "sized": (own, np.ones(PER_STEP)),
         "packed": ([name], [[1, seq % 256]]),
-        "gone": (own[:3], np.ones(3)),
+        "gone": ([*own[:3], *old_rows_of(name, OPTIONS.old_rows)], np.ones((7, GONE_WIDTH))),
         "rough": ([name], -rough_row(name)[None]),
         "rough_tower": -PATTERN,
         "fenced": (hot, noise.normal(size=(len(hot), WIDTH))),
@@ -92,13 +106,18 @@ def summary(model, **wait):
     tower = read["rough_tower"].astype(np.float64)
     steps = tower @ PATTERN / (PATTERN @ PATTERN)
     packed = np.stack([np.ones(len(keys["packed"])), keys["packed"] % 256], axis=1)
-    odd = [name for name in ("sized", "gone", "flood") if (read[name] != 1).any()]
+    is_old = keys["gone"] >= OLD
+    old_keys, old = keys["gone"][is_old].astype(np.int64), read["gone"][is_old]
+    keys["gone"] = keys["gone"][~is_old]
+    odd = [name for name in ("sized", "flood") if (read[name] != 1).any()]
+    odd += ["gone"] * bool((read["gone"][~is_old] != 1).any() or (old != old[:, :1]).any())
     odd += ["packed"] * bool((read["packed"] != packed).any())
     odd += ["churn"] * bool((read["churn"].view(np.uint32) & 0xFFFF).any())
     floods, counts = np.unique(keys["flood"] // FLOOD, return_counts=True)
     return {
         **{name: keys[name].tolist() for name in ("sized", "packed", "gone", "rough")},
         "floods": list(zip(floods.tolist(), counts.tolist(), strict=True)),
+        "old": [len(old), int(weight(old_keys) @ old[:, 0].astype(np.int64))],
         "churn": len(keys["churn"]),
         "errors": [float(f"{error:.2g}") for error in errors],
         "tower": [float(steps), float(np.abs(tower - steps * PATTERN).max())],

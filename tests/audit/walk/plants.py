@@ -7,7 +7,7 @@ import sys
 
 import judge
 import record
-from judge_options import CLAMP, MAX_NORM
+from judge_options import CLAMP, MAX_NORM, OLD, weight
 from record import WORKERS, token
 
 PLANTS = []
@@ -36,7 +36,7 @@ class Forgery:
 
     def read(self):
         def fits(read):
-            return read["bound"] and read["cells"][0][0] == "audit"
+            return read["bound"] and read["cells"] and read["cells"][0][0] == "audit"
 
         return self.late("read", test=fits, previewed=False)
 
@@ -234,6 +234,29 @@ def rounded_lockstep(it):
 @found_by("a rounded tower")
 def tower_lacks_a_step(it):
     it.options["tower"][0] -= 1
+
+
+@found_by("a large table is not the sum")
+def increment_misses_a_write(it):
+    it.each("look", "operator0", kind="export")[-1]["options"]["old"][1] -= weight(OLD + 5)
+
+
+@found_by("a large table is not the sum")
+def untouched_row_is_lost(it):
+    it.options["old"][0] -= 1
+
+
+@found_by("other shards than")
+def reshard_has_not_moved(it):
+    it.records["faults0"] += [
+        {"k": "reshard0", "t": 0, "before": 3, "wanted": 2},
+        {"k": "reshard1", "t": 0, "t0": 0, "wanted": 2, "shards": 3},
+    ]
+
+
+@found_by("a reshard never ended")
+def reshard_hangs(it):
+    it.records["faults0"].append({"k": "reshard0", "t": 0, "before": 3, "wanted": 2})
 
 
 @found_by("two copies differ")

@@ -9,6 +9,7 @@ from time import monotonic as now
 
 import options
 from calls import HUSH, JOB, OPTIONS, chance, log, stop
+from judge_options import OLD
 from readers import look, through_outages
 from record import WORKERS
 
@@ -87,7 +88,7 @@ class Operator:
         with through_outages():
             with paceline.observe(JOB).snapshot(timeout=4) as snapshot:
                 held, version = set(snapshot.keys("gone", timeout=4).tolist()), snapshot.version
-            left = sorted(held - self.erased)
+            left = sorted(key for key in held - self.erased if key < OLD)
             if keys := random.sample(left, min(len(left), 40)):
                 self.erased.update(keys)
                 began, report = now(), command("table", "erase", "gone", *map(str, keys))

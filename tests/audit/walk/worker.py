@@ -50,6 +50,7 @@ def declare():
         worker.dense("marks", OPTIONS.repeats * COLUMNS)
         worker.dense("tower", OPTIONS.repeats * COLUMNS, **exact)
         options.declare(worker)
+    log("declared", old_rows=OPTIONS.old_rows)
 
 
 class Tickets:

@@ -45,9 +45,14 @@ for step in me.steps():
 
 
 class Rig:
-    """Hosts s0.. run the servers, m0.. are for workers, and `op` is the operator's."""
+    """Hosts s0.. run the servers, m0.. are for workers, and `op` is the operator's.
 
-    def __init__(self, servers=3, machines=2, mbit=0, init="--shards 2", disk="2g", memory_mb=0):
+    The last `spares` of the servers are spare machines.
+    """
+
+    def __init__(
+        self, servers=3, machines=2, mbit=0, init="--shards 2", disk="2g", memory_mb=0, spares=0
+    ):
         sh("mount -t tmpfs none /run && mkdir /run/rig && ip link add switch up type bridge")
         os.chdir("/run/rig")
         self.servers, self.machines = (
@@ -67,9 +72,10 @@ class Rig:
             )
             if mbit:
                 self.cap(h, mbit)
-        Path("hosts.txt").write_text(
-            "".join(f"{self.ip[h]} z{i % 3}\n" for i, h in enumerate(self.servers))
-        )
+        self.list_hosts("hosts.txt", self.servers[: servers - spares])
+        if spares:
+            self.list_hosts("spares.txt", self.servers[-spares:])
+            init += " --spare-hosts spares.txt"
         self.layout = sh(
             f"{CLI} init --job job --hosts hosts.txt --data-dir /run/rig/data {init} && "
             f"{CLI} credentials host --host --job job && {CLI} credentials workers --job job"
@@ -91,6 +97,9 @@ class Rig:
         founded = self.cli("found", "--timeout", 60)
         assert "version" in founded, founded
         assert self.until(self.well, 60), "the job did not start"
+
+    def list_hosts(self, path, hosts):
+        Path(path).write_text("".join(f"{self.ip[h]} z{int(h[1:]) % 3}\n" for h in hosts))
 
     def cap(self, h, mbit):
         for tc in (f"tc qdisc replace dev p{h}", f"tc -n {h} qdisc replace dev eth0"):

@@ -1,0 +1,86 @@
+"""An operator who reshards again and again, as docs/resharding.md says, whatever else fails.
+
+Its commands are killed at any point, and it abandons some moves.
+"""
+
+import contextlib
+import random
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+from rig import CLI, sh
+
+PATIENCE = 180  # Seconds for one move, under all the faults.
+
+
+class Resharder(threading.Thread):
+    def __init__(self, hosts, counts, note):
+        super().__init__(daemon=True)
+        self.hosts, self.counts, self.note = hosts, counts, note
+        self.ends = threading.Event()
+        self.shards = self.count_shards()
+
+    def run(self):
+        while not self.ends.wait(random.uniform(1, 10)):
+            began, wanted = time.monotonic(), random.choice(list({*self.counts} - {self.shards}))
+            self.note("reshard0", before=self.shards, wanted=wanted)
+            try:
+                wanted = self.move(wanted)
+            except Exception as error:
+                self.note("no_reshard", msg=repr(error), status=self.hosts.status())
+                return
+            self.shards = self.count_shards()
+            self.note("reshard1", t0=began, wanted=wanted, shards=self.shards)
+
+    def count_shards(self):
+        while not (status := self.hosts.status()).get("can_commit"):
+            time.sleep(0.2)
+        return len({node["shard"] for node in status["nodes"]} - {None})
+
+    def move(self, wanted):
+        """Gives the number of shards that the last command has reported."""
+        self.deadline = time.monotonic() + PATIENCE
+        self.hosts.list_hosts("next.txt", self.hosts.servers)
+        self.insist(wanted, "--prepare", "--hosts", "next.txt")
+        self.hand_out_folders()
+        if random.random() < 0.6:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                self.command(wanted, kill_after=random.uniform(0.05, 3))
+        if random.random() < 0.2:
+            wanted = self.abandon(wanted)
+        else:
+            self.insist(wanted)
+        self.hand_out_folders()
+        return wanted
+
+    def abandon(self, wanted):
+        """It is too late for that if the job has moved meanwhile."""
+        if self.insist(self.shards, may_say="servers of their own"):
+            return self.shards
+        self.insist(wanted)
+        return wanted
+
+    def command(self, *words, kill_after=None):
+        line = [CLI, "reshard", *map(str, words), "--drop-snapshots", "--timeout", "8"]
+        line = ["nsenter", "--net=/run/netns/op", *line, "--job", "job"]
+        return subprocess.run(line, capture_output=True, text=True, timeout=kill_after)
+
+    def insist(self, *words, may_say=None):
+        while (done := self.command(*words, kill_after=PATIENCE)).returncode:
+            self.note("reshard_failed", args=words, err=done.stderr[-300:])
+            if may_say and may_say in done.stderr:
+                return False
+            if time.monotonic() > self.deadline:
+                raise TimeoutError(done.stderr[-300:])
+            time.sleep(0.5)
+        return True
+
+    def hand_out_folders(self):
+        """A reshard onto the same hosts changes only the job file."""
+        sh(f"{CLI} credentials host --host --job job")
+        for host in list(self.hosts.servers):
+            text = Path("host/job.toml").read_text()
+            Path("job.tmp").write_text(text.replace("/run/rig/data", f"/run/rig/disk-{host}"))
+            Path("job.tmp").rename(f"host-{host}/job.toml")
