@@ -51,6 +51,7 @@ struct Scenario {
   double warmup = 3;
   double seconds = 10;
   double patience = 120;  // Seconds for the workers to finish, and again for the audit.
+  double gap_limit = 0;   // If set, a longer time with no acknowledgement fails the run.
   uint64_t seed = 1;
 
   double step_seconds = 0;  // 0 is flat out.

@@ -7,6 +7,7 @@
 
 #include "admin/local_cluster/local_cluster.h"
 #include "client/operator.h"
+#include "testing/bench/deployment.h"
 #include "testing/bench/fleet.h"
 #include "testing/bench/monitor.h"
 #include "testing/bench/plan.h"
@@ -38,6 +39,8 @@ class Trial {
   // Both throw InvalidArgument unless the job runs on this machine.
   LocalCluster& cluster();
   Injector& injector();
+  // Throws InvalidArgument unless the trial has made one.
+  Deployment& deployment();
 
   // Returns the boundary, or nothing after a timeout. It may run beside the other calls.
   std::optional<int64_t> SwitchMode(BoundRange mode, Duration timeout = 60s);
@@ -55,12 +58,14 @@ class Trial {
   void StopWorkers();
   void EvictStragglers();
   void NoteCrashedNodes();
+  void NoteLongGap();
   void Judge();
   Duration patience() const { return FromSeconds(plan_.scenario.patience); }
 
   TempFolder scratch_;
   std::optional<ShimFolder> shim_;
   std::optional<Hosts> hosts_;
+  std::optional<Deployment> deployment_;
   std::optional<LocalCluster> cluster_;
   Plan plan_;
   std::optional<Operator> operator_;

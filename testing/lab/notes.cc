@@ -33,6 +33,8 @@ A scenario's fields, with their defaults:
       Push without a copy. Put each batch's keys in Worker::order before the run
   key_sets = 4
       Each worker uses so many batches in turn. With 0, every step has new keys
+  gap_limit
+      The run fails if no step is saved for so many seconds
   marked_shards
       The checker's marks go to so many shards, by default all
   [slow] share = 0.05, factor = 3, seconds = 30, rack, heavy_tailed
@@ -41,6 +43,7 @@ A scenario's fields, with their defaults:
   [hosts] servers = 6, workers = 8, control = 1, mbit = 1000, queue_ms = 20, congestion = "cubic"
       Network namespaces with capped links. With control = 0, the coordinators and etcd share the
       servers' hosts. With packet_us, each packet holds a link so much longer, as a tunnel does
+      With spares = N, the job also has so many spare machines, and TLS
   [[table]] name, optimizer, and either size, or dim, rows, keys and skew
       The optimizer is add, sgd, adagrad, row-wise-adagrad, adam or ftrl. Keys are 64-bit hashes
       unless hashed_keys = false, and gradients are +1 and -1 unless real_gradients = true
@@ -60,6 +63,8 @@ Kinds of fault:
   power-cut                 All processes are killed, and the replicas' unsynced writes are lost
   stutter, slow-disk        Its machine runs for 50 ms in every 200, or its syncs take 150 ms
   slow-link, unplug         With [hosts], its link has a tenth of its speed, or none
+  lose                      With spares, one of the first machines goes for good. It takes the one
+                            with the active coordinator, or else with etcd's leader
 
 The report:
   goodput                   Saved examples, over what the slow spells allow if nobody waits. Flat

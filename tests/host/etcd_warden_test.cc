@@ -28,6 +28,7 @@ EtcdStanding Leaderless(uint64_t ticket) {
   return {.run = 1, .founding = 7, .unbroken = true, .ticket = ticket, .floor = FloorAt(1)};
 }
 
+const std::vector<EtcdCandidate> kMembers(3);
 const EtcdStanding kLed{.run = 1, .founding = 7, .led = true, .unbroken = true};
 
 // The first member's.
@@ -44,7 +45,7 @@ class Warden : public testing::Test {
     return warden_.Decide(std::vector<Answer>{{}, second, third}, now_);
   }
 
-  EtcdWarden warden_{0};
+  EtcdWarden warden_{0, kMembers};
   RecordFloor on_disk_ = FloorAt(1);
   uint64_t tickets_ = 100;
   Time now_;
@@ -77,7 +78,7 @@ TEST_F(Warden, OneHostThatHearsBothOthersIsEnough) {
   warden_.OnHealth({}, now_);
   EXPECT_EQ(Decide({}, Restarted(3), 2s).action, kWait);
 
-  EtcdWarden third(2);
+  EtcdWarden third(2, kMembers);
   third.Offer(3, {});
   const std::vector<Answer> survey = {warden_.standing(), Leaderless(2), {}};
   EXPECT_EQ(third.Decide(survey, now_).action, kWait);  // The two may yet elect a leader.
@@ -174,7 +175,7 @@ TEST_F(Warden, ItsRecordIsNewsWhileAMajorityCouldRunWithoutKnowingIt) {
 std::vector<EtcdStanding> Settle(std::vector<RecordFloor> disks) {
   std::vector<EtcdWarden> wardens;
   wardens.reserve(disks.size());
-  for (size_t i = 0; i < disks.size(); ++i) wardens.emplace_back(i);
+  for (size_t i = 0; i < disks.size(); ++i) wardens.emplace_back(i, kMembers);
   std::vector<EtcdStanding> all(disks.size());
   for (uint64_t turn = 0; turn < 12; ++turn) {
     const size_t member = turn % disks.size();

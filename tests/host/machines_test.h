@@ -22,14 +22,16 @@ class MachinesTest : public CliTest {
     CliTest::TearDown();
   }
 
-  // Three machines, with a replica of each of two shards.
-  void Found(double replace_timeout = 3600) {
-    machines_ = 3;
-    Succeed({"init", "--hosts", List("hosts", 0, 3), "--shards", "2", "--data-dir",
-             scratch() / "data"});
+  // Three machines, with a replica of each of two shards, and then the spare machines.
+  void Found(size_t spares = 0) {
+    machines_ = 3 + spares;
+    std::vector<std::string> init = {"init", "--hosts",    List("hosts", 0, 3), "--shards",
+                                     "2",    "--data-dir", scratch() / "data"};
+    if (spares > 0) init.insert(init.end(), {"--spare-hosts", List("spares", 3, machines_)});
+    Succeed(init);
     for (size_t machine = 0; machine < machines_; ++machine) SwitchOn(machine);
     Succeed({"found"});
-    Succeed({"set", fmt::format("replace_timeout={}", replace_timeout), "silent_timeout=60"});
+    Succeed({"set", "replace_timeout=3600", "silent_timeout=60"});
     AwaitStatus("every node to be ok", [](const nlohmann::json& status) {
       return std::ranges::all_of(status["nodes"], [](auto& node) { return node["state"] == "ok"; });
     });

@@ -61,7 +61,7 @@ Names NodesToGiveUp(const Job& job, const Report& report, const std::vector<std:
   Names names = SelectNodes(report, places);
   int etcd_lead = 0;
   for (const NodeReport& node : report.nodes) {
-    if (node.kind == NodeKind::kEtcd)
+    if (node.IsSeatedInEtcd())
       etcd_lead += names.contains(node.name) && is_lost(node.name) ? -1 : 1;
   }
   if (etcd_lead <= 0) {
@@ -74,20 +74,16 @@ Names NodesToGiveUp(const Job& job, const Report& report, const std::vector<std:
 void RestartEtcdIfItWaits(const Job& job, const Names& without) {
   if (!job.etcd_on_hosts) return;
   const auto survey = SurveyStandings(job);
-  bool waits = false;
-  for (const std::optional<EtcdStanding>& standing : survey) {
-    if (standing && standing->led) return;
-    waits = waits || !standing;
-  }
-  if (!waits) return;
+  const std::vector<NodeSpec> silent = SilentMembers(job, survey);
+  const auto is_led = [](const auto& standing) { return standing && standing->led; };
+  if (silent.empty() || std::ranges::any_of(survey, is_led)) return;
   std::string misnamed;
   for (size_t i = 0; i < survey.size(); ++i) {
     const std::string& name = job.etcd_members[i].name;
     if (survey[i] && without.contains(name)) misnamed = ". " + NotAwaited(name);
   }
-  for (size_t i = 0; i < survey.size(); ++i) {
-    const NodeSpec& member = job.etcd_members[i];
-    if (survey[i] || without.contains(member.name)) continue;
+  for (const NodeSpec& member : silent) {
+    if (without.contains(member.name)) continue;
     throw Unavailable(fmt::format("{} does not answer{}, at {}{}", member.name,
                                   misnamed.empty() ? " either" : "", member.http, misnamed));
   }

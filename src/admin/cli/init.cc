@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 struct InitOptions {
   std::string folder;
   std::string hosts;
+  std::string spare_hosts;
   std::vector<std::string> etcd;
   Layout layout;
   ClusterShape shape;
@@ -38,7 +39,12 @@ Job MakeJob(InitOptions options) {
   if (exists(job.file) || exists(job.secret_file)) {
     throw InvalidArgument(fmt::format("{} already holds a job", folder.string()));
   }
-  const Layout layout = options.shape.ApplyTo(job, options.layout);
+  Layout layout = options.shape.ApplyTo(job, options.layout);
+  if (!options.spare_hosts.empty()) {
+    layout.spare_hosts = ParseHosts(ReadFile(options.spare_hosts));
+    if (layout.spare_hosts.empty())
+      throw InvalidArgument(fmt::format("{} names no host", options.spare_hosts));
+  }
   PlaceNodes(ParseHosts(ReadFile(options.hosts)), layout, job);
   CheckJob(job);
   MakePrivateFolder(folder);
@@ -85,6 +91,10 @@ const CliCommand kInit("init", "Write a job file for several hosts", [](CLI::App
   app.add_option("--hosts", options->hosts, "A file with one HOST ZONE a line")
       ->check(LocalPath())
       ->required()
+      ->check(CLI::ExistingFile);
+  app.add_option("--spare-hosts", options->spare_hosts,
+                 "Another such file, of machines that can each take over all of a lost one's roles")
+      ->check(LocalPath())
       ->check(CLI::ExistingFile);
   app.add_option("--etcd", options->etcd, "Use your own etcd, as https://HOST:PORT,...")
       ->delimiter(',');

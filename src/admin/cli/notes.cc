@@ -41,7 +41,8 @@ The fields of --json:
                    The share of examples on a fresh tower, and the workers that a round waits for
   workers          name, rank, clock, state (live, parked, dead or left), waited_for, cut_from,
                    kept_out, step_seconds and totals, with each named metric's sum and examples
-  nodes            name, role, shard, leader, state, address, http, zone, data_dir, version and pid
+  nodes            name, role, shard, leader, state, address, http, zone, data_dir, version, pid,
+                   and spare, which is true for a server with no slot or a member with no seat
   evicted_rows     Rows that have gone to make room, as for max_rows
   settings, tables, passes
                    A table has its lr, any pending change, and last_lr with the workers' schedules
@@ -61,6 +62,7 @@ A node's state:
   alarm            An etcd member that takes no writes, because its quota is full or it is corrupt
   other_cluster    An etcd member that is not in one cluster with the first
   refuses          An etcd member that does not let the job's certificate read its keys
+  retired          A spare has taken over from it for good
   unknown          This job file's etcd certificate cannot be read)");
 
 const CliNotes kLr("lr", R"(

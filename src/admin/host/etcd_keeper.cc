@@ -7,6 +7,7 @@
 #include <condition_variable>
 #include <csignal>
 
+#include "admin/host/seated_members.h"
 #include "admin/local_cluster/etcd_member.h"
 #include "core/base/hash.h"
 #include "runtime/etcd/member_log.h"
@@ -17,7 +18,6 @@ namespace {
 constexpr Duration kPeriod = 500ms;
 constexpr Duration kPeriodWithoutLeader = 150ms;
 constexpr Duration kPeriodWhenRefused = 3s;
-constexpr Duration kRequestTimeout = 2s;
 // A leader hands over in much less. Without a majority it would try for seconds.
 constexpr Duration kTimeToHandOver = 1s;
 // A keeper that takes longer over one turn is stuck on its disk, and what it last said is void.
@@ -31,7 +31,7 @@ size_t IndexOf(const NodeSpec& member, const Job& job) {
 uint64_t RosterOf(const Job& job) {
   uint64_t roster = 0;
   for (const EtcdMemberSpec& member : job.etcd_members)
-    roster = HashOf(member.name + " " + member.peer_address, roster);
+    roster = HashOf(member.name + (member.spare ? " spare " : " ") + member.peer_address, roster);
   return roster;
 }
 
@@ -41,7 +41,7 @@ EtcdKeeper::EtcdKeeper(const Job& job, EtcdMemberSpec member)
     : job_(job),
       member_(std::move(member)),
       folder_(job, member_),
-      warden_(IndexOf(member_, job)),
+      warden_(IndexOf(member_, job), job.EtcdCandidates()),
       thread_(std::bind_front(&EtcdKeeper::Keep, this)) {}
 
 void EtcdKeeper::Update(const Job& job) {
@@ -62,7 +62,7 @@ void EtcdKeeper::Keep(const std::stop_token& stop) {
     Duration pause = kPeriodWithoutLeader;
     try {
       Tend(job);
-      if (warden_.standing().led) pause = kPeriod;
+      if (warden_.standing().led || stands_aside_) pause = kPeriod;
     } catch (const InvalidArgument& refusal) {
       Say(refusal.what());
       pause = kPeriodWhenRefused;
@@ -78,7 +78,7 @@ void EtcdKeeper::Keep(const std::stop_token& stop) {
 }
 
 void EtcdKeeper::Tend(const Job& job) {
-  warden_.set_roster(RosterOf(job));
+  warden_.Follow(IndexOf(member_, job), job.EtcdCandidates(), RosterOf(job));
   if (process_) relay_->Revive(job);
   WatchProcess(job);
   absl::Cleanup note_failure = [this] { cannot_read_ = true; };
@@ -95,7 +95,7 @@ void EtcdKeeper::Tend(const Job& job) {
     server_.emplace(job.credentials, member_, std::bind_front(&EtcdKeeper::Published, this),
                     [this] { ordered_to_go_on_ = true; });
   }
-  const auto survey = SurveyStandings(job);
+  const auto survey = SurveyStandings(job, warden_.seats());
   unheard_.clear();
   for (size_t i = 0; i < survey.size(); ++i) {
     if (!survey[i]) unheard_.push_back(i);
@@ -110,6 +110,8 @@ void EtcdKeeper::Tend(const Job& job) {
   }
   if (ordered_to_go_on_.exchange(false)) warden_.GoOn(now);
   const EtcdDecision decision = warden_.Decide(survey, now);
+  stands_aside_ = decision.action == EtcdDecision::kStandAside;
+  if (stands_aside_) return StandAside(job);
   if (decision.action == EtcdDecision::kWait)
     return Say(warden_.standing().led ? "is part of a majority" : WhyItWaits(job, survey));
   if (!pace_.IsDue()) return;
@@ -126,6 +128,7 @@ void EtcdKeeper::WatchProcess(const Job& job) {
   std::optional<RecordFloor> read;
   const EtcdHealth health = client_->Health(0);
   try {
+    if (health.has_leader && health.is_learner) TakeVote(job, health.member);
     if (health.has_leader && carried_over_) read = ReadRecord(job, *client_);
     if (health.has_leader && (!read || read->record.empty()))
       read = CarryOver(job, warden_.standing().floor, *client_);
@@ -165,14 +168,7 @@ void EtcdKeeper::MoveRecord(const Job& job, const EtcdMemberSpec& to) {
 }
 
 void EtcdKeeper::Join(const Job& job, const EtcdDecision& decision) {
-  EtcdOptions options{.tls = job.etcd.tls, .timeout = kRequestTimeout};
-  for (const NodeSpec& other : job.etcd_members) {
-    if (other.name != member_.name) options.endpoints.push_back("https://" + other.address);
-  }
-  // Each attempt asks another member first.
-  std::ranges::swap(options.endpoints.front(),
-                    options.endpoints[RandomId() % options.endpoints.size()]);
-  EtcdClient etcd(options);
+  EtcdClient etcd(OptionsForOthers(job, warden_.seats(), member_));
   const RecordFloor held = CarryOver(job, warden_.standing().floor, etcd);
   has_spoken_ = true;
   Say("joins etcd as a new member");
@@ -182,7 +178,26 @@ void EtcdKeeper::Join(const Job& job, const EtcdDecision& decision) {
   // Before the others are asked, so that a disk that cannot be written disturbs nobody.
   folder_.Clear(held);
   warden_.OnCleared(held);
-  Start(job, decision, AddAfresh(job, member_, etcd));
+  Start(job, decision, AddAfresh(WithoutRetired(job, member_, etcd), member_, etcd));
+}
+
+// A successor removes this learner before it adds its own, so a late promotion finds nobody.
+void EtcdKeeper::TakeVote(const Job& job, uint64_t learner) {
+  EtcdClient etcd(OptionsForOthers(job, warden_.seats(), member_));
+  WithoutRetired(job, member_, etcd);
+  etcd.Promote(learner);
+  Say("has caught up, and has a vote");
+}
+
+void EtcdKeeper::StandAside(const Job& job) {
+  Kill();
+  if (!has_spoken_) {
+    EtcdClient etcd(OptionsForOthers(job, warden_.seats(), member_));
+    CarryOver(job, warden_.standing().floor, etcd);
+    has_spoken_ = true;
+  }
+  const bool is_spare = warden_.seats().at(IndexOf(member_, job)) == EtcdSeat::kSpare;
+  Say(is_spare ? "stands by as a spare" : "has been replaced, and does not run again");
 }
 
 void EtcdKeeper::Found(const Job& job, const EtcdDecision& decision) {
@@ -194,9 +209,11 @@ void EtcdKeeper::Found(const Job& job, const EtcdDecision& decision) {
   FollowOwnEntry(job);
   const RecordFloor own = ran ? folder_.Read() : RecordFloor();
   const RecordFloor floor = HighestFloor(std::array{decision.floor, own});
+  // It offers again, with what it has logged since its last offer.
+  if (SeatsOf(job.EtcdCandidates(), floor) != warden_.seats()) return warden_.OnEnded();
   folder_.Clear(floor);
   warden_.OnCleared(floor);
-  Start(job, decision, FoundingFlags(job, decision.founding));
+  Start(job, decision, FoundingFlags(WithSeated(job, warden_.seats()), decision.founding));
 }
 
 void EtcdKeeper::Start(const Job& job, const EtcdDecision& decision,
@@ -218,8 +235,13 @@ void EtcdKeeper::Kill() {
 }
 
 std::string EtcdKeeper::WhyItWaits(const Job& job, EtcdWarden::Survey survey) const {
+  const EtcdSeats& seats = warden_.seats();
+  if (seats.empty())
+    return "may not start, since etcd has a member that this host's job file lacks. Give every "
+           "host the newest file";
   std::vector<std::string> silent;
   for (size_t i = 0; i < survey.size(); ++i) {
+    if (seats[i] == EtcdSeat::kRetired) continue;
     const std::string& host = job.etcd_members[i].http;
     if (!survey[i]) silent.push_back(host);
     if (survey[i] && survey[i]->roster != warden_.standing().roster) {

@@ -34,6 +34,8 @@ class EtcdKeeper {
   void FollowOwnEntry(const Job& job);
   void MoveRecord(const Job& job, const EtcdMemberSpec& to);
   void Join(const Job& job, const EtcdDecision& decision);
+  void TakeVote(const Job& job, uint64_t learner);
+  void StandAside(const Job& job);
   void Found(const Job& job, const EtcdDecision& decision);
   void Start(const Job& job, const EtcdDecision& decision, const std::vector<std::string>& flags);
   void Kill();
@@ -59,6 +61,7 @@ class EtcdKeeper {
   std::optional<EtcdClient> client_;
   bool carried_over_ = false;  // Into the cluster of that process.
   bool has_warned_ = false;
+  bool stands_aside_ = false;
   std::vector<size_t> unheard_;
   RestartPace pace_;
   std::string last_said_;

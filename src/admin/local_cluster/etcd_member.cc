@@ -102,7 +102,9 @@ std::vector<std::string> FoundingFlags(const Job& job, uint64_t founding) {
 std::vector<std::string> AddAfresh(const Job& job, const EtcdMemberSpec& member, EtcdClient& etcd) {
   etcd.ReadThroughLog("paceline");  // Proves a majority, and that the list below is current.
   std::vector<EtcdMemberSpec> roster = {member};
+  bool learns = member.spare;
   for (const EtcdMember& known : etcd.Members()) {
+    if (known.peer_urls.at(0) == PeerUrl(member) && !known.is_learner) learns = false;
     const auto spec = std::ranges::find(job.etcd_members, known.peer_urls.at(0), PeerUrl);
     if (spec == job.etcd_members.end() || spec->name == member.name) {
       etcd.RemoveMember(known.id);
@@ -110,7 +112,7 @@ std::vector<std::string> AddAfresh(const Job& job, const EtcdMemberSpec& member,
       roster.push_back(*spec);
     }
   }
-  etcd.AddMember(PeerUrl(member));
+  learns ? etcd.AddLearner(PeerUrl(member)) : etcd.AddMember(PeerUrl(member));
   // The newcomer checks its roster against whichever member it asks first.
   std::this_thread::sleep_for(200ms);
   return {RosterFlag(roster), "--initial-cluster-state=existing"};

@@ -19,7 +19,7 @@ Launch EtcdLaunch(const Job& job, const EtcdMemberSpec& member,
 // Members that are given the same `founding` form a new cluster. None may be given one twice.
 std::vector<std::string> FoundingFlags(const Job& job, uint64_t founding);
 // Gives the member a new identity in a running cluster, and removes members that the job lacks.
-// Throws Unavailable without a majority.
+// A spare that has no vote yet comes in as a learner. Throws Unavailable without a majority.
 std::vector<std::string> AddAfresh(const Job& job, const EtcdMemberSpec& member, EtcdClient& etcd);
 
 // Both return the commit record that etcd then holds, and throw Unavailable without a majority.

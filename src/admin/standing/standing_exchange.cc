@@ -133,14 +133,17 @@ StandingServer::StandingServer(const Credentials& credentials, NodeSpec member,
 
 StandingServer::~StandingServer() = default;
 
-std::vector<std::optional<EtcdStanding>> SurveyStandings(const Job& job) {
+std::vector<std::optional<EtcdStanding>> SurveyStandings(const Job& job, const EtcdSeats& seats) {
   std::vector<std::future<std::optional<EtcdStanding>>> asked(job.etcd_members.size());
   for (size_t i = 0; i < asked.size(); ++i) {
+    if (!seats.empty() && seats[i] == EtcdSeat::kRetired) continue;
     asked[i] = std::async(std::launch::async, AskStanding, std::cref(job.credentials),
                           std::cref(job.etcd_members[i]));
   }
   std::vector<std::optional<EtcdStanding>> answers(asked.size());
-  for (size_t i = 0; i < asked.size(); ++i) answers[i] = asked[i].get();
+  for (size_t i = 0; i < asked.size(); ++i) {
+    if (asked[i].valid()) answers[i] = asked[i].get();
+  }
   return answers;
 }
 

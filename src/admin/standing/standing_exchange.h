@@ -34,8 +34,10 @@ class StandingServer {
   std::unique_ptr<WebServer> server_;
 };
 
-// By member. None if its host gives no true answer within a second or two.
-std::vector<std::optional<EtcdStanding>> SurveyStandings(const Job& job);
+// By member. None if its host gives no true answer within a second or two. Those that `seats` has
+// as retired are not asked.
+std::vector<std::optional<EtcdStanding>> SurveyStandings(const Job& job,
+                                                         const EtcdSeats& seats = {});
 // Tells the member's host to found a new etcd, whoever is silent. False if it does not agree.
 bool OrderToGoOn(const Credentials& credentials, const NodeSpec& member);
 

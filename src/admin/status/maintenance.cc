@@ -30,7 +30,7 @@ struct Group {
 using Groups = std::map<std::string, Group>;
 
 std::string GroupOf(const NodeReport& node) {
-  if (node.kind == NodeKind::kEtcd) return "etcd";
+  if (node.kind == NodeKind::kEtcd) return node.IsSeatedInEtcd() ? "etcd" : "";
   if (node.kind == NodeKind::kCoordinator) return kCoordinators;
   return node.shard && !node.incoming ? fmt::format("shard {}", *node.shard) : "";
 }

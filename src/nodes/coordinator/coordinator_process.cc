@@ -49,9 +49,14 @@ bool MovesEtcdLead(const Job& job) {
 }
 
 CoordinatorConfig ConfigFor(const Job& job, const NodeSpec& node) {
+  std::vector<pb::Node> spare_coordinators;
+  for (const NodeSpec& coordinator : job.coordinators) {
+    if (coordinator.spare) spare_coordinators.push_back(coordinator.ToProto());
+  }
   return {.name = node.name,
           .boot = RandomId(),
           .coordinators = job.CoordinatorNodes(),
+          .spare_coordinators = std::move(spare_coordinators),
           .etcd_members = MovesEtcdLead(job) ? job.EtcdCandidates() : std::vector<EtcdCandidate>(),
           .shards = job.ShardNodes(),
           .spares = job.SpareNodes(),
@@ -97,11 +102,19 @@ class CoordinatorProcess final : public NetworkHost<CoordinatorHost> {
 
   std::vector<EtcdMemberReport> WatchEtcd() override {
     std::vector<EtcdMemberReport> reports;
-    for (size_t i = 0; i < members_.size(); ++i) {
+    for (size_t i = 0; i < seats_.size(); ++i) {
+      if (seats_[i] != EtcdSeat::kSeated) continue;
       if (const auto report = members_[i].Report())
         reports.emplace_back(*report).in_use = i == record_.member_in_use();
     }
     return reports;
+  }
+
+  void OnSeatsChanged(const EtcdSeats& seats) override {
+    seats_ = seats;
+    std::vector<bool> retired(seats.size());
+    for (size_t i = 0; i < seats.size(); ++i) retired[i] = seats[i] == EtcdSeat::kRetired;
+    record_.PassOver(std::move(retired));
   }
 
   void PreferEtcdMember(const std::string& name) override {
@@ -127,6 +140,7 @@ class CoordinatorProcess final : public NetworkHost<CoordinatorHost> {
 
   EtcdRecord record_;
   std::deque<EtcdMemberWatch> members_;  // In the order of the record's endpoints.
+  EtcdSeats seats_;
   StallMeter stalls_;
   CoordinatorProbe probe_;
   std::mutex mutex_;

@@ -69,6 +69,10 @@ void EtcdRecord::UseMember(size_t index) {
   asio::post(thread_, [this, index] { etcd_.set_current(index); });
 }
 
+void EtcdRecord::PassOver(std::vector<bool> gone) {
+  asio::post(thread_, [this, gone = std::move(gone)] { etcd_.PassOver(gone); });
+}
+
 void EtcdRecord::Stop() {
   thread_.stop();
   thread_.join();

@@ -30,6 +30,8 @@ class EtcdRecord {
   void Swap(std::string expected, std::string desired, Done done);
   // Later requests go to the member at this endpoint, until it fails one.
   void UseMember(size_t index);
+  // As EtcdClient's.
+  void PassOver(std::vector<bool> gone);
   // Returns once no `done` runs. Requests that have not begun are dropped.
   void Stop();
 

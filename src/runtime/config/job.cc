@@ -7,6 +7,7 @@
 #include <regex>
 #include <set>
 
+#include "core/base/host_name.h"
 #include "core/protocol/ledger/schedule.h"
 #include "runtime/net/address.h"
 
@@ -71,6 +72,28 @@ void CheckNodes(const Job& job) {
   for (size_t i = 0; i < job.coordinators.size(); ++i) check(job.coordinators[i], "coordinator", i);
   for (size_t i = 0; i < job.servers.size(); ++i) check(job.servers[i], "server", i);
   for (size_t i = 0; i < job.next_servers.size(); ++i) check(job.next_servers[i], "next_server", i);
+}
+
+void CheckSpareMembers(const Job& job) {
+  for (size_t i = 0; i < job.etcd_members.size(); ++i) {
+    const EtcdMemberSpec& member = job.etcd_members[i];
+    if (!member.spare) continue;
+    const auto refuse = [&](std::string_view need) {
+      throw JobMistake(fmt::format("etcd.member[{}].spare", i),
+                       fmt::format("{} can be a spare only {}", member.name, need));
+    };
+    const auto is_beside = [&](const NodeSpec& node) {
+      return OnOneHost(node.address, member.address);
+    };
+    if (!job.etcd_on_hosts || job.etcd.endpoints != job.EtcdMemberUrls())
+      refuse("with `on_hosts = true`, and no `endpoints`");
+    if (std::ranges::count(job.etcd_members, false, &NodeSpec::spare) < 3)
+      refuse("beside three members that are none, since a majority must let it in");
+    if (std::ranges::count_if(job.etcd_members, is_beside) > 1)
+      refuse("on a host that has no other member");
+    if (std::ranges::none_of(job.coordinators, is_beside))
+      refuse("on a host with a [[coordinator]], which shows that the host is up");
+  }
 }
 
 void CheckEndpoints(const std::vector<std::string>& urls) {
@@ -208,6 +231,7 @@ void CheckJob(const Job& job) {
   CheckName("id", job.credentials.job_id, "the job id");
   if (job.coordinators.empty()) throw JobMistake("coordinator", "a job needs a coordinator");
   CheckNodes(job);
+  CheckSpareMembers(job);
   CheckEndpoints(job.etcd.endpoints);
   CheckShards(job, "server");
   if (job.next_layout == 0 && job.next_servers.empty()) return;

@@ -13,6 +13,10 @@ inline std::string ReplicaName(uint32_t shard, uint32_t slot) {
   return fmt::format("shard{}-{:c}", shard, 'a' + slot);
 }
 inline std::string SpareName(size_t index) { return fmt::format("spare{}", index); }
+// Free spares are taken in the order of their names, so those of one machine go together.
+inline std::string SpareName(size_t machine, size_t index) {
+  return fmt::format("spare{}-{}", machine, index);
+}
 inline std::string NameInLayout(const std::string& name, uint32_t layout) {
   return layout == 0 ? name : fmt::format("{}.{}", name, layout);
 }

@@ -8,6 +8,7 @@
 #include <set>
 #include <tuple>
 
+#include "core/base/host_name.h"
 #include "runtime/config/naming.h"
 #include "runtime/net/address.h"
 
@@ -16,6 +17,8 @@ namespace {
 
 constexpr uint32_t kCoordinators = 3;
 constexpr uint32_t kEtcdMembers = 3;
+// Every replica reports to every coordinator, and a client that has lost one calls them all.
+constexpr size_t kMostSpareControlHosts = 6;
 
 struct Site : HostSpec {
   uint32_t nodes = 0;
@@ -105,12 +108,42 @@ std::vector<ServerSpec> PlaceServers(std::vector<Site>& sites, const Layout& lay
   return servers;
 }
 
-void PlaceEtcd(std::vector<Site>& sites, const Layout& layout, Job& job) {
-  for (Site* site : ChooseGroup(sites, sites.size() < kEtcdMembers ? 1 : kEtcdMembers)) {
-    const std::string name = EtcdMemberName(job.etcd_members.size());
-    job.etcd_members.push_back({NodeOn(*site, name, layout), NodeOn(*site, name, layout).address});
-  }
+NodeSpec& AddCoordinator(Site& site, const Layout& layout, Job& job) {
+  job.coordinators.push_back(NodeOn(site, CoordinatorName(job.coordinators.size()), layout));
+  return job.coordinators.back();
+}
+
+NodeSpec& AddEtcdMember(Site& site, const Layout& layout, Job& job) {
+  const std::string name = EtcdMemberName(job.etcd_members.size());
+  job.etcd_members.push_back({NodeOn(site, name, layout), NodeOn(site, name, layout).address});
   job.etcd.endpoints = job.EtcdMemberUrls();
+  return job.etcd_members.back();
+}
+
+void AddSpareControl(const std::vector<Site*>& sites, const Layout& layout, Job& job) {
+  size_t added = 0;
+  for (Site* site : sites) {
+    const auto is_there = [&](const NodeSpec& node) { return HostOf(node.address) == site->host; };
+    const uint32_t nodes_before = site->nodes;
+    if (std::ranges::none_of(job.coordinators, is_there))
+      AddCoordinator(*site, layout, job).spare = true;
+    if (job.etcd_members.size() >= kEtcdMembers && std::ranges::none_of(job.etcd_members, is_there))
+      AddEtcdMember(*site, layout, job).spare = true;
+    if (site->nodes > nodes_before && ++added == kMostSpareControlHosts) return;
+  }
+}
+
+std::vector<Site> PlaceSpareHosts(const std::vector<Site>& others, const Layout& layout, Job& job) {
+  const uint32_t servers = std::ranges::max(others, {}, &Site::servers).servers;
+  std::vector<Site> sites;
+  for (const HostSpec& host : layout.spare_hosts) {
+    if (std::ranges::count(others, host.host, &Site::host) > 0)
+      throw InvalidArgument(fmt::format("the spare host {} is among the others too", host.host));
+    Site& site = sites.emplace_back(Site{host});
+    for (uint32_t i = 0; i < servers; ++i)
+      job.servers.push_back({NodeOn(site, SpareName(sites.size() - 1, i), layout)});
+  }
+  return sites;
 }
 
 }  // namespace
@@ -142,11 +175,21 @@ void CheckLayout(const Layout& layout) {
 void PlaceNodes(const std::vector<HostSpec>& hosts, const Layout& layout, Job& job) {
   CheckLayout(layout);
   std::vector<Site> sites = SitesOf(hosts);
-  for (Site* site : ChooseGroup(sites, kCoordinators)) {
-    job.coordinators.push_back(NodeOn(*site, CoordinatorName(job.coordinators.size()), layout));
-  }
+  for (Site* site : ChooseGroup(sites, kCoordinators)) AddCoordinator(*site, layout, job);
   job.servers = PlaceServers(sites, layout, 0);
-  if (job.etcd_on_hosts) PlaceEtcd(sites, layout, job);
+  if (job.etcd_on_hosts) {
+    for (Site* site : ChooseGroup(sites, sites.size() < kEtcdMembers ? 1 : kEtcdMembers))
+      AddEtcdMember(*site, layout, job);
+  }
+  std::vector<Site> spare_sites = PlaceSpareHosts(sites, layout, job);
+  std::vector<Site*> with_spares;
+  with_spares.reserve(job.servers.size());
+  for (Site& site : spare_sites) with_spares.push_back(&site);
+  for (const pb::Node& spare : job.SpareNodes()) {
+    const auto site = std::ranges::find(sites, HostOf(spare.address()), &Site::host);
+    if (site != sites.end()) with_spares.push_back(&*site);
+  }
+  AddSpareControl(with_spares, layout, job);
 }
 
 void PlaceNextServers(const std::vector<HostSpec>& hosts, uint32_t shards, Job& job) {

@@ -23,7 +23,8 @@ struct Layout {
   uint32_t shards = 2;
   uint32_t replicas = 3;
   uint32_t spares = 0;
-  uint16_t first_port = 7100;  // Each node takes two on its host.
+  std::vector<HostSpec> spare_hosts;  // Each gets as many spares as any other host has replicas.
+  uint16_t first_port = 7100;         // Each node takes two on its host.
   std::filesystem::path data_dir = "/var/lib/paceline";
 };
 
@@ -33,7 +34,7 @@ void CheckLayout(const Layout& layout);
 // Gives the job three coordinators, its servers, and with `etcd_on_hosts` its etcd. Each shard is
 // spread over as many zones as there are, and the hosts get even shares of replicas and of
 // primaries. Throws InvalidArgument if one host, or one of several zones, would hold half of a
-// shard or more.
+// shard or more. The first few hosts with spare servers get a spare of the other roles too.
 void PlaceNodes(const std::vector<HostSpec>& hosts, const Layout& layout, Job& job);
 // Likewise gives it the servers of its `next_layout`, with as many replicas and spares as it has,
 // on ports that it does not use.

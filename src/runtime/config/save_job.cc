@@ -57,6 +57,7 @@ class JobWriter {
     PutIfSet("http", node.http);
     PutIfSet("zone", node.zone);
     PutPath("data_dir", node.data_dir);
+    if (node.spare) Put("spare", true);
   }
 
   std::string text() const { return text_.str(); }

@@ -27,10 +27,23 @@ std::vector<pb::Node> NodesOfShard(const Plan& plan, uint32_t shard) {
 
 // Where replicas share hosts, these are on the first few.
 std::vector<pb::Node> ControlNodes(const Plan& plan, const std::string& prefix, size_t count) {
-  std::vector<pb::Node> nodes = MakeNodes(prefix, count);
+  std::vector<pb::Node> nodes = MakeNodes(prefix, count + plan.spare_machines);
   if (!plan.shards_share_hosts && !plan.slots_share_hosts) return nodes;
-  for (size_t i = 0; i < count; ++i) nodes[i].set_address(fmt::format("host{}:0", i));
+  for (size_t i = 0; i < nodes.size(); ++i) nodes[i].set_address(fmt::format("host{}:0", i));
   return nodes;
+}
+
+void AddSpareMachines(const Plan& plan, CoordinatorConfig& config) {
+  if (plan.spare_machines == 0) return;
+  for (const pb::Node& member : ControlNodes(plan, "e", Etcd::kMembers))
+    config.etcd_members.push_back({member, config.etcd_members.size() >= Etcd::kMembers});
+  for (size_t machine = Etcd::kMembers; machine < config.coordinators.size(); ++machine) {
+    config.spare_coordinators.push_back(config.coordinators[machine]);
+    for (pb::Node& server : MakeNodes(fmt::format("x{}", machine), plan.shards)) {
+      server.set_address(fmt::format("host{}:{}", machine, config.spares.size() + 1));
+      config.spares.push_back(std::move(server));
+    }
+  }
 }
 
 SlotMap FirstSlotMap(const Plan& plan) {
@@ -67,6 +80,7 @@ Cluster::Cluster(World& world, Plan plan)
     for (const pb::Node& node : config.shards.back()) AddReplica(node, shard, plan_.shards);
   }
   config.spares = MakeNodes("x", plan_.spares);
+  AddSpareMachines(plan_, config);
   for (const pb::Node& node : config.spares) AddReplica(node, std::nullopt, plan_.shards);
   if (!plan_.lists_spares) config.spares.clear();
   for (const pb::Node& node : surroundings_.coordinators) {

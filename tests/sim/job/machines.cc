@@ -10,11 +10,19 @@ std::vector<Process*> Machines::Machine::Processes() const {
   return processes;
 }
 
-Machines::Machines(Cluster& cluster) : cluster_(cluster), world_(cluster.world()) {
-  for (size_t i = 0; i < kCount; ++i) {
+Machines::Machines(Cluster& cluster)
+    : cluster_(cluster),
+      world_(cluster.world()),
+      machines_(kCount + cluster.plan().spare_machines),
+      members_(cluster.coordinators().front().config().etcd_members) {
+  members_.resize(count());
+  const uint32_t shards = cluster.plan().shards;
+  for (size_t i = 0; i < count(); ++i) {
     machines_[i].coordinator = &cluster.coordinators().at(i);
-    for (uint32_t shard = 0; shard < cluster.plan().shards; ++shard)
-      machines_[i].replicas.push_back(&cluster.replica(shard, (i + shard) % kCount));
+    for (uint32_t shard = 0; shard < shards; ++shard) {
+      machines_[i].replicas.push_back(i < kCount ? &cluster.replica(shard, (i + shard) % kCount)
+                                                 : &cluster.replicas().at(i * shards + shard));
+    }
     machines_[i].etcd.carried = {cluster.etcd().value()};
     SwitchOn(i);
     KeepTending(i);
@@ -31,7 +39,7 @@ Machines::Machines(Cluster& cluster) : cluster_(cluster), world_(cluster.world()
 void Machines::SwitchOn(size_t machine) {
   Machine& own = machines_[machine];
   if (own.warden) return;
-  own.warden.emplace(machine);
+  own.warden.emplace(machine, members_);
   for (Process* process : own.Processes()) process->Start();
 }
 
@@ -53,7 +61,7 @@ void Machines::Isolate(size_t machine) {
 void Machines::Reconnect(size_t machine) {
   machines_[machine].isolated = false;
   cluster_.network().MendAll();
-  for (size_t other = 0; other < kCount; ++other) {
+  for (size_t other = 0; other < count(); ++other) {
     if (machines_[other].isolated) CutLinksOf(other);
   }
   Elect();
@@ -126,22 +134,33 @@ void Machines::Tend(size_t machine) {
   EtcdWarden& warden = own.warden.value();
   const Time now = Time() + world_.now();
   Replicate();
-  const RecordFloor read{own.etcd.logged.record};
+  if (own.founding() != 0) TakeVote(machine);
   if (own.founding() != 0)
-    warden.OnHealth(own.in_majority ? std::optional(read) : std::nullopt, now);
+    warden.OnHealth(
+        own.in_majority ? std::optional(RecordFloor{own.etcd.logged.record}) : std::nullopt, now);
   if (warden.ShouldOffer(now)) warden.Offer(++tickets_, own.etcd.Floor());
 
-  std::array<std::optional<EtcdStanding>, kCount> survey;
-  for (size_t i = 0; i < kCount; ++i) {
+  std::vector<std::optional<EtcdStanding>> survey(count());
+  for (size_t i = 0; i < count(); ++i) {
+    if (!warden.seats().empty() && warden.seats()[i] == EtcdSeat::kRetired) continue;
     if (own.Answers() && machines_[i].Answers()) survey[i] = machines_[i].warden->standing();
   }
   const EtcdDecision decision = warden.Decide(survey, now);
   if (decision.action == EtcdDecision::kWait) return;
+  if (decision.action == EtcdDecision::kStandAside) {
+    if (own.founding() != 0) Stop(machine);
+    return;
+  }
   RecordFloor floor = HighestFloor(std::array{decision.floor, own.etcd.Floor()});
   if (decision.action == EtcdDecision::kJoin) {
-    if (std::ranges::none_of(machines_, &Machine::in_majority)) return;  // Nobody can add it.
+    if (!TakeSeat(machine)) return;
     world_.Count("etcd member added afresh");
     floor = {cluster_.etcd().value()};
+  } else {
+    if (SeatsOf(members_, floor) != warden.seats()) return Stop(machine);
+    for (size_t i = 0; i < count(); ++i) {
+      if (warden.seats()[i] == EtcdSeat::kSeated) voters_[decision.founding].insert(i);
+    }
   }
   world_.Trace(own.coordinator->name(), "starts etcd, of founding {}", decision.founding);
   own.etcd = {floor};
@@ -149,6 +168,28 @@ void Machines::Tend(size_t machine) {
   warden.OnCleared(floor);
   warden.OnStarted(decision, ++tickets_, now);
   own.in_majority = false;
+  Elect();
+}
+
+bool Machines::TakeSeat(size_t machine) {
+  if (std::ranges::none_of(machines_, &Machine::in_majority)) return false;  // Nobody can add it.
+  const EtcdSeats now = seats();
+  if (now[machine] != EtcdSeat::kSeated) return false;
+  std::erase_if(voters_[serving_], [&](size_t voter) { return now[voter] == EtcdSeat::kRetired; });
+  return true;
+}
+
+void Machines::TakeVote(size_t machine) {
+  const Machine& own = machines_[machine];
+  if (own.founding() != serving_ || !own.Answers() || voters().contains(machine)) return;
+  if (!TakeSeat(machine)) return;
+  world_.Count("etcd's learner promoted");
+  voters_[serving_].insert(machine);
+  Elect();
+}
+
+void Machines::Stop(size_t machine) {
+  machines_[machine].warden->OnEnded();
   Elect();
 }
 
@@ -171,12 +212,20 @@ void Machines::Replicate() {
 
 void Machines::Elect() {
   Replicate();
-  for (Machine& machine : machines_) {
-    const auto votes = [&](const Machine& voter) {
-      return voter.founding() == machine.founding() && voter.Answers();
+  uint64_t led = 0;
+  for (size_t i = 0; i < count(); ++i) {
+    Machine& machine = machines_[i];
+    const std::set<size_t>& all = voters_[machine.founding()];
+    const auto votes = [&](size_t voter) {
+      return machines_[voter].founding() == machine.founding() && machines_[voter].Answers();
     };
-    const size_t voters = std::ranges::count_if(machines_, votes);
-    machine.in_majority = machine.founding() != 0 && machine.Answers() && 2 * voters > kCount;
+    const size_t present = std::ranges::count_if(all, votes);
+    machine.in_majority = all.contains(i) && machine.Answers() && 2 * present > all.size();
+    cluster_.etcd().set_votes(i, machine.in_majority);
+    if (machine.in_majority) {
+      Require(led == 0 || led == machine.founding(), "two clusters of etcd have a majority");
+      led = machine.founding();
+    }
     if (!machine.in_majority || std::exchange(serving_, machine.founding()) == machine.founding())
       continue;
     world_.Count("etcd founded");

@@ -1,7 +1,8 @@
 #pragma once
 
-#include <array>
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -11,11 +12,11 @@
 namespace paceline::sim {
 
 // A job as `paceline host` runs it on three machines. Each has a coordinator, a replica of every
-// shard and an etcd member, all on one disk.
+// shard and an etcd member, all on one disk. The plan's spare machines follow those three.
 //
 // The real EtcdWarden decides when a member runs. Raft is a model: a majority of running members
 // of one founding serves the commit record, which at first is the floor that a founder carries
-// over.
+// over. A spare joins as a learner, and is promoted at its host's next turn.
 class Machines {
  public:
   static constexpr size_t kCount = 3;
@@ -33,6 +34,11 @@ class Machines {
 
   // Switches them all on.
   explicit Machines(Cluster& cluster);
+
+  size_t count() const { return machines_.size(); }
+  // Of the etcd that last had a majority.
+  const std::set<size_t>& voters() const { return voters_.at(serving_); }
+  EtcdSeats seats() const { return SeatsOf(members_, cluster_.etcd().record().successions()); }
 
   void SwitchOn(size_t machine);
   void CutPower(size_t machine);
@@ -64,6 +70,9 @@ class Machines {
 
   void KeepTending(size_t machine);
   void Tend(size_t machine);
+  bool TakeSeat(size_t machine);
+  void TakeVote(size_t machine);
+  void Stop(size_t machine);
   void CutLinksOf(size_t machine);
   void Replicate();
   void Elect();
@@ -71,8 +80,10 @@ class Machines {
 
   Cluster& cluster_;
   World& world_;
-  std::array<Machine, kCount> machines_;
-  uint64_t serving_ = 0;  // The founding that last had a majority.
+  std::vector<Machine> machines_;
+  std::vector<EtcdCandidate> members_;
+  std::map<uint64_t, std::set<size_t>> voters_;  // By founding.
+  uint64_t serving_ = 0;                         // The founding that last had a majority.
   uint64_t writes_ = 0;
   uint64_t tickets_ = 0;
   bool draining_ = false;

@@ -80,8 +80,11 @@ std::vector<EtcdMemberReport> Etcd::Reports() const {
   std::vector<EtcdMemberReport> reports;
   for (const Member& member : members_) {
     const bool leads = &member == &members_[leader_];
-    reports.push_back(
-        {.node = member.node, .leads = leads, .votes = true, .could_lead = true, .in_use = leads});
+    reports.push_back({.node = member.node,
+                       .leads = leads,
+                       .votes = member.votes,
+                       .could_lead = true,
+                       .in_use = leads});
     AddMeter(pb::Meter::ETCD_SYNC, {member.synced}, reports.back().meters);
   }
   return reports;

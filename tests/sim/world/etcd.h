@@ -57,6 +57,7 @@ class Etcd {
   // Its members are only as real as their speed. Every request waits for the leader's disk.
   void AddMember(pb::Node node) { members_.push_back({std::move(node)}); }
   void set_sync_time(size_t member, Duration time) { members_.at(member).sync_time = time; }
+  void set_votes(size_t member, bool votes) { members_.at(member).votes = votes; }
   size_t leader() const { return leader_; }
   void MoveLeader(const std::string& name);
   std::vector<EtcdMemberReport> Reports() const;
@@ -70,6 +71,7 @@ class Etcd {
     pb::Node node;
     Duration sync_time{};
     Duration synced{};
+    bool votes = true;
   };
 
   Fate Judge(const Process& caller, const std::optional<Swap>& swap);

@@ -199,6 +199,10 @@ void Coordinator::Tick() {
        .holder_heard = roster_.holder_heard(),
        .hears_cut_replica = roster_.HearsOneCutFromHolder(keeper_.record().awaited()),
        .awaited = recovery_ ? recovery_->awaited() : 0});
+  if (EtcdSeats seats = SeatsOf(config_.etcd_members, keeper_.record().successions());
+      seats != seats_) {
+    host_.OnSeatsChanged(seats_ = std::move(seats));
+  }
   if (recovery_) recovery_->Tick();
   FollowGeneration();
   health_.Tick();
@@ -273,6 +277,10 @@ pb::Status Coordinator::Status(const pb::StatusRequest& request) const {
   status.set_active(generation_ != 0);
   status.set_generation(keeper_.record().generation());
   status.set_version(keeper_.record().version());
+  *status.mutable_successions() = keeper_.record().successions();
+  for (const pb::Release& release : keeper_.record().slot_map().releases()) {
+    if (release.retired() && !request.brief()) status.add_retired(release.name());
+  }
   for (uint32_t shard = 0; shard < roster_.shards() && !request.brief(); ++shard) {
     for (uint32_t index = 0; index < roster_.slots(shard).size(); ++index) {
       pb::Status::Replica& replica = *status.add_replicas() =

@@ -52,6 +52,7 @@ class Coordinator {
   MachineHealth health_{config_, host_, roster_};
   Leaders leaders_{config_, host_, roster_, keeper_, health_};
   uint64_t generation_ = 0;
+  EtcdSeats seats_;
   std::optional<Recovery> recovery_;
   std::optional<Sequencer> sequencer_;
   StrayWorkers strays_;

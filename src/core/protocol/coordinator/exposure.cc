@@ -43,6 +43,11 @@ void Exposure::Review() {
   for (const EtcdMemberReport& member : host_.WatchEtcd()) {
     if (member.votes) worked_[PeerOfNode(member.node.name())] = now;
   }
+  const EtcdSeats seats = SeatsOf(config_.etcd_members, keeper_.record().successions());
+  for (size_t i = 0; i < seats.size(); ++i) {
+    if (seats[i] == EtcdSeat::kSpare)
+      stood_by_[PeerOfNode(config_.etcd_members[i].node.name())] = now;
+  }
   const auto serves = std::bind_front(&ReplicaRoster::Serving, &roster_);
   for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
     const auto voters = std::span(roster_.slots(shard)).first(roster_.voters());
@@ -52,16 +57,25 @@ void Exposure::Review() {
 }
 
 Duration Exposure::Absence(const pb::Node& node) const {
-  const auto worked = worked_.find(PeerOfNode(node.name()));
-  return host_.Now() - (worked == worked_.end() ? began_ : worked->second);
+  for (const auto* times : {&worked_, &stood_by_}) {
+    const auto found = times->find(PeerOfNode(node.name()));
+    if (found != times->end()) return host_.Now() - found->second;
+  }
+  return host_.Now() - began_;
+}
+
+bool Exposure::HasJustWorked(const pb::Node& node) const {
+  return worked_.contains(PeerOfNode(node.name())) && Absence(node) < timing::kLongestStall;
 }
 
 bool Exposure::HearsHostOf(const pb::Node& node) const {
   return std::ranges::any_of(config_.coordinators, [&](const pb::Node& coordinator) {
-    return OnOneHost(coordinator.address(), node.address()) &&
-           worked_.contains(PeerOfNode(coordinator.name())) &&
-           Absence(coordinator) < timing::kLongestStall;
+    return OnOneHost(coordinator.address(), node.address()) && HasJustWorked(coordinator);
   });
+}
+
+bool Exposure::HasLostHostOf(const pb::Node& node) const {
+  return !HearsHostOf(node) && host_.Now() - began_ > timing::kLongestStall;
 }
 
 std::vector<std::string> Exposure::Warnings() const {
@@ -74,12 +88,12 @@ std::vector<std::string> Exposure::Warnings() const {
 }
 
 std::string Exposure::OfEtcd() const {
+  if (host_.Now() - began_ < timing::kLongestStall) return "";
   const EtcdSeats seats = SeatsOf(config_.etcd_members, keeper_.record().successions());
   std::vector<std::string> absent;
   for (size_t i = 0; i < seats.size(); ++i) {
     const pb::Node& node = config_.etcd_members[i].node;
-    if (seats[i] == EtcdSeat::kSeated && Absence(node) > timing::kLongestStall)
-      absent.push_back(WithHost(node));
+    if (seats[i] == EtcdSeat::kSeated && !HasJustWorked(node)) absent.push_back(WithHost(node));
   }
   const size_t seated = std::ranges::count(seats, EtcdSeat::kSeated);
   if (!IsBareMajority(seated - absent.size(), seated)) return "";

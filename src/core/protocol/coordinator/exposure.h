@@ -21,10 +21,13 @@ class Exposure {
   // A sentence for each role that has nothing to spare, and had once.
   std::vector<std::string> Warnings() const;
 
-  // Since a coordinator was heard, or a seated member of etcd was seen to have a vote.
+  // Since a coordinator was heard, or a seated member of etcd was seen to have a vote. For one
+  // that never was, since it was first watched.
   Duration Absence(const pb::Node& node) const;
-  // Whether a coordinator on its host has just been heard.
+  bool HasJustWorked(const pb::Node& node) const;
+  // Both by the coordinators on its host.
   bool HearsHostOf(const pb::Node& node) const;
+  bool HasLostHostOf(const pb::Node& node) const;
 
  private:
   std::string OfEtcd() const;
@@ -38,7 +41,8 @@ class Exposure {
   const Time began_;
   const bool is_on_one_host_;
   std::map<Peer, Time> worked_;
-  std::vector<Time> had_slack_;  // By shard: when it last could have lost a replica.
+  std::map<Peer, Time> stood_by_;  // When each member of etcd was last seen to be a spare.
+  std::vector<Time> had_slack_;    // By shard: when it last could have lost a replica.
 };
 
 }  // namespace paceline

@@ -36,6 +36,8 @@ void PlacementPublisher::Publish(Stamp epoch) {
       peers.push_back(slot.peer);
     }
   }
+  for (const pb::Node& coordinator : roster_.config().spare_coordinators)
+    *placement.add_spare_coordinators() = coordinator;
   if (std::exchange(peers_, peers) != peers) nodes_epoch_ = epoch;
   full_ = Serialize(placement);
   outdated_ = false;

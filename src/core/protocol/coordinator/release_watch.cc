@@ -132,6 +132,7 @@ bool ReleaseWatch::IsIncoming(const std::string& name) const {
 }
 
 bool ReleaseWatch::IsAway(const pb::Release& release) const {
+  if (release.retired()) return true;
   if (roster_.CanAnswer(release.name())) return false;
   return release.away() || (!roster_.Find(PeerOfNode(release.name())) && roster_.HasMetAll());
 }

@@ -9,12 +9,14 @@
 #include "core/protocol/coordinator/exposure.h"
 #include "core/protocol/coordinator/freshness_gauge.h"
 #include "core/protocol/coordinator/inquirer.h"
+#include "core/protocol/coordinator/lost_machines.h"
 #include "core/protocol/coordinator/manifest_trial.h"
 #include "core/protocol/coordinator/outsiders.h"
 #include "core/protocol/coordinator/quorum.h"
 #include "core/protocol/coordinator/release_watch.h"
 #include "core/protocol/coordinator/resharder.h"
 #include "core/protocol/coordinator/round_savings.h"
+#include "core/protocol/coordinator/seat_planner.h"
 #include "core/protocol/coordinator/shard_director.h"
 #include "core/protocol/coordinator/slot_planner.h"
 #include "core/protocol/coordinator/worker_watch.h"
@@ -64,6 +66,7 @@ class Sequencer {
   bool Mend(pb::Manifest& manifest, const ManifestTrial::Failure& failure);
   void SendInstalmentIfDue();
   void ReviewShards();
+  void ReviewSpares();
   void ReviewWorkers();
   void ReviewMemory();
   bool HasFault() const;
@@ -96,6 +99,8 @@ class Sequencer {
   SlotPlanner planner_;
   ReleaseWatch releases_;
   Exposure exposure_{config_, host_, roster_, keeper_};
+  SeatPlanner seats_{config_, keeper_, exposure_, event_log_};
+  LostMachines lost_machines_{config_, host_, roster_, keeper_, event_log_};
   Outsiders outsiders_{host_, roster_, keeper_, director_, event_log_};
   ClientRoster clients_;
   WorkerWatch watch_;

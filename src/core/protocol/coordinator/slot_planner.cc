@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "core/base/host_name.h"
+#include "core/protocol/coordinator/lost_machines.h"
 #include "core/protocol/coordinator/release_watch.h"
 
 namespace paceline {
@@ -139,6 +140,7 @@ const SlotPlanner::Spare* SlotPlanner::BestSpare(Position at, const pb::MoveRequ
                              ? std::ranges::find(request.vacate(), name) == request.vacate().end()
                              : name == request.to();
     if (spare.beat.stall() == pb::ReplicaBeat::DISK) continue;
+    if (name != request.to() && IsRetired(name, keeper_.releases())) continue;
     if (!allowed || !roster_.Reachable(spare) || !IsFreeFor(plan, spare, at.shard)) continue;
     if (best == nullptr || cost(spare) < cost(*best)) best = &spare;
   }

@@ -1,13 +1,16 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <span>
 #include <vector>
 
+#include "core/protocol/hosts/etcd_seats.h"
 #include "core/protocol/hosts/record_floor.h"
 
 namespace paceline {
 
-// By member: the ticket with which it may start as a founder, or 0 if it is left out.
+// By seated member: the ticket with which it may start as a founder, or 0 if it is left out.
 using Founders = std::vector<uint64_t>;
 
 // What a host tells the others about its etcd member.
@@ -27,5 +30,11 @@ struct EtcdStanding {
 
   bool operator==(const EtcdStanding&) const = default;
 };
+
+// By member. None for one whose host does not answer.
+using EtcdSurvey = std::span<const std::optional<EtcdStanding>>;
+
+// As a working majority has them, or else as the highest floor that is heard of.
+EtcdSeats SeatsIn(EtcdSurvey survey, std::span<const EtcdCandidate> members);
 
 }  // namespace paceline

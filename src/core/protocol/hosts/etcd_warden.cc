@@ -30,15 +30,19 @@ bool MayElect(Standings all) {
   });
 }
 
-EtcdDecision Found(Founders founders, Standings all) {
+EtcdDecision Found(Founders founders, const RecordFloor& floor) {
   uint64_t founding = 0;
   for (const uint64_t ticket : founders) founding = Mix(founding + ticket + 1);
-  std::vector<RecordFloor> floors(all.size());
-  std::ranges::transform(all, floors.begin(), &EtcdStanding::floor);
-  return {EtcdDecision::kFound, founding, std::move(founders), HighestFloor(floors)};
+  return {EtcdDecision::kFound, founding, std::move(founders), floor};
 }
 
 }  // namespace
+
+void EtcdWarden::Follow(size_t member, std::vector<EtcdCandidate> members, uint64_t roster) {
+  member_ = member;
+  members_ = std::move(members);
+  if (std::exchange(own_.roster, roster) != roster) seats_.clear();
+}
 
 bool EtcdWarden::ShouldOffer(Time now) const {
   return own_.ticket == 0 && !own_.led && (own_.run == 0 || now - well_at_ >= kUsualElection);
@@ -53,38 +57,73 @@ void EtcdWarden::Offer(uint64_t ticket, RecordFloor on_disk) {
   }
 }
 
-EtcdDecision EtcdWarden::Decide(Survey survey, Time now) {
-  std::vector<EtcdStanding> all;  // A silent host offers nothing.
+std::vector<std::optional<EtcdStanding>> EtcdWarden::WithOwn(Survey survey) const {
+  std::vector all(survey.begin(), survey.end());
+  all.at(member_) = own_;
+  return all;
+}
+
+// None if the job files differ.
+std::optional<EtcdWarden::Hearing> EtcdWarden::Hear(Survey survey) const {
+  Hearing heard;
+  std::vector<RecordFloor> floors;
   for (size_t i = 0; i < survey.size(); ++i) {
-    all.push_back(i == member_ ? own_ : survey[i].value_or(EtcdStanding{.roster = own_.roster}));
+    EtcdStanding one = survey[i].value_or(EtcdStanding{.roster = own_.roster});
+    floors.push_back(one.floor);
+    if (seats_[i] == EtcdSeat::kSpare && (one.ticket == 0 || one.roster != own_.roster))
+      heard.spares_have_offered = false;
+    if (seats_[i] != EtcdSeat::kSeated) continue;
     // With an outdated job file, it would evict the member that has replaced another.
-    if (all.back().roster != own_.roster) return {};
+    if (one.roster != own_.roster) return std::nullopt;
+    // Its cluster would have other members than this host's.
+    if (!one.founders.empty() && SeatsOf(members_, one.floor) != seats_) one.founders.clear();
+    if (i == member_) heard.own = heard.seated.size();
+    heard.seated.push_back(std::move(one));
   }
-  const auto led = std::ranges::find_if(all, &EtcdStanding::led);
-  if (led == all.end()) {
+  heard.highest = HighestFloor(floors);
+  return heard;
+}
+
+EtcdDecision EtcdWarden::Decide(Survey survey, Time now) {
+  const auto answers = WithOwn(survey);
+  seats_ = SeatsIn(answers, members_);
+  if (seats_.empty()) return {};
+  const auto led = std::ranges::find_if(answers, [](const auto& one) { return one && one->led; });
+  if (seats_[member_] != EtcdSeat::kSeated) {
+    if (led == answers.end()) return {};
+    own_.unbroken = false;
+    return {EtcdDecision::kStandAside};
+  }
+  const std::optional<Hearing> heard = Hear(answers);
+  if (!heard) return {};
+  if (led == answers.end()) {
     files_lost_ = false;
     left_out_since_.reset();
-    return DecideWithoutLeader(all, now);
+    return DecideWithoutLeader(*heard, now);
   }
   leaderless_since_.reset();
-  return DecideWithLeader(all, led->founding, now);
+  return DecideWithLeader(*heard, led->value().founding, now);
 }
 
 // A host that has only just started takes part in no founding without this host's offer.
 bool EtcdWarden::HasNews(Survey survey) const {
+  const EtcdSeats seats = SeatsIn(WithOwn(survey), members_);
   size_t unaware = 0;
-  for (size_t i = 0; i < survey.size(); ++i) {
+  for (size_t i = 0; i < seats.size(); ++i) {
     const std::optional<EtcdStanding>& other = survey[i];
-    if (i == member_ || (other && other->run == 0 && !other->unbroken)) continue;
+    if (i == member_ || seats[i] != EtcdSeat::kSeated) continue;
+    if (other && other->run == 0 && !other->unbroken) continue;
     if (IsAhead(own_.floor, other ? other->floor : RecordFloor())) ++unaware;
   }
-  return 2 * unaware > survey.size();
+  return seats.empty() ||
+         std::cmp_greater(2 * unaware, std::ranges::count(seats, EtcdSeat::kSeated));
 }
 
-EtcdDecision EtcdWarden::DecideWithLeader(Standings all, uint64_t founding, Time now) {
+EtcdDecision EtcdWarden::DecideWithLeader(const Hearing& heard, uint64_t founding, Time now) {
+  const Standings all = heard.seated;
   if (!own_.led && own_.founding != founding) return {EtcdDecision::kJoin, founding};
   const bool can_be_spared = IsMajority(all, [&](const EtcdStanding& other) {
-    return &other != &all[member_] && other.led && other.founding == founding;
+    return &other != &all[heard.own] && other.led && other.founding == founding;
   });
   const bool left_out = HasLasted(left_out_since_, can_be_spared && !own_.led, now);
   if ((std::exchange(files_lost_, false) && can_be_spared) || left_out)
@@ -93,22 +132,25 @@ EtcdDecision EtcdWarden::DecideWithLeader(Standings all, uint64_t founding, Time
 }
 
 // Two clusters cannot both have a majority, since each host runs one process at a time.
-EtcdDecision EtcdWarden::DecideWithoutLeader(Standings all, Time now) {
+EtcdDecision EtcdWarden::DecideWithoutLeader(const Hearing& heard, Time now) {
+  const Standings all = heard.seated;
   // One host that hears the two others is enough: they need not hear each other.
   for (const EtcdStanding& other : all) {
-    if (Invites(other, all, member_)) return Found(other.founders, all);
+    if (Invites(other, all, heard.own)) return Found(other.founders, heard.highest);
   }
   const auto offers = [](const EtcdStanding& one) { return one.ticket != 0; };
   const auto vouches = [](const EtcdStanding& one) { return one.ticket != 0 && one.unbroken; };
-  // A silent host may hold the only record of the last commits.
-  const bool enough_heard = std::ranges::all_of(all, offers) || IsMajority(all, vouches) ||
+  // A silent host may hold the only record of the last commits, even a spare's: if these
+  // disks are all old, they do not know that it has been seated since.
+  const bool enough_heard = (std::ranges::all_of(all, offers) && heard.spares_have_offered) ||
+                            IsMajority(all, vouches) ||
                             (consent_ends_ > now && IsMajority(all, offers));
   const bool may_found = enough_heard && offers(own_);
   const bool overdue = HasLasted(leaderless_since_, may_found, now);
   if (!may_found || (MayElect(all) && !overdue)) return {};
   Founders founders(all.size());
   std::ranges::transform(all, founders.begin(), &EtcdStanding::ticket);
-  return Found(std::move(founders), all);
+  return Found(std::move(founders), heard.highest);
 }
 
 bool EtcdWarden::HasLasted(std::optional<Time>& since, bool holds, Time now) const {

@@ -4,6 +4,8 @@
 // member ever runs from what it finds on disk. Each process starts empty, under an identity that is
 // used once: a working majority adds it, or else the hosts found a new cluster, and carry the
 // highest commit record that they can read over into it. See journal/hosts.md.
+//
+// Majorities are those of the seated members. A spare's host only tells what its disk holds.
 #pragma once
 
 #include <optional>
@@ -15,7 +17,8 @@
 namespace paceline {
 
 struct EtcdDecision {
-  enum Action : uint8_t { kWait, kJoin, kFound };
+  // With kStandAside a majority works without this member, which has no seat and may not run.
+  enum Action : uint8_t { kWait, kJoin, kFound, kStandAside };
 
   Action action = kWait;
   uint64_t founding = 0;  // To join or to found.
@@ -26,8 +29,7 @@ struct EtcdDecision {
 // Decides for one member, from its host's start to its end.
 class EtcdWarden {
  public:
-  // By member. None for one whose host does not answer. The entry for itself is ignored.
-  using Survey = std::span<const std::optional<EtcdStanding>>;
+  using Survey = EtcdSurvey;  // The entry for itself is ignored.
 
   // An ordinary election is over before a running member offers to found a new cluster.
   static constexpr Duration kUsualElection = std::chrono::seconds(1);
@@ -36,10 +38,15 @@ class EtcdWarden {
   static constexpr Duration kLongestElection = std::chrono::seconds(5);
   static constexpr Duration kConsentLasts = std::chrono::seconds(60);
 
-  explicit EtcdWarden(size_t member) : member_(member) {}
+  EtcdWarden(size_t member, std::vector<EtcdCandidate> members) {
+    Follow(member, std::move(members), 0);
+  }
 
   const EtcdStanding& standing() const { return own_; }
-  void set_roster(uint64_t roster) { own_.roster = roster; }
+  // As of the last decision. Empty before the first, and if the job file lacks a seated member.
+  const EtcdSeats& seats() const { return seats_; }
+  // What the job file now says.
+  void Follow(size_t member, std::vector<EtcdCandidate> members, uint64_t roster);
 
   // If so, read the member's files and call Offer.
   bool ShouldOffer(Time now) const;
@@ -61,12 +68,23 @@ class EtcdWarden {
   void OnEnded();
 
  private:
-  EtcdDecision DecideWithLeader(std::span<const EtcdStanding> all, uint64_t founding, Time now);
-  EtcdDecision DecideWithoutLeader(std::span<const EtcdStanding> all, Time now);
+  struct Hearing {
+    std::vector<EtcdStanding> seated;  // A silent host offers nothing.
+    size_t own = 0;
+    bool spares_have_offered = true;
+    RecordFloor highest;
+  };
+
+  std::vector<std::optional<EtcdStanding>> WithOwn(Survey survey) const;
+  std::optional<Hearing> Hear(Survey survey) const;
+  EtcdDecision DecideWithLeader(const Hearing& heard, uint64_t founding, Time now);
+  EtcdDecision DecideWithoutLeader(const Hearing& heard, Time now);
   // Whether this has been the case at each call, for as long as an election may take.
   bool HasLasted(std::optional<Time>& since, bool holds, Time now) const;
 
-  size_t member_;
+  size_t member_ = 0;
+  std::vector<EtcdCandidate> members_;
+  EtcdSeats seats_;
   EtcdStanding own_;
   Time well_at_;  // When its process started, or was last led.
   int vain_starts_ = 0;
