@@ -46,6 +46,48 @@ TEST(Placement, SpreadsTheCustomersFleetOverZonesAndHosts) {
   }
 }
 
+Job PlaceWithEtcd(std::string_view hosts, const Layout& layout) {
+  Job job{.credentials = {.job_id = "test"}, .etcd_on_hosts = true};
+  PlaceNodes(ParseHosts(hosts), layout, job);
+  CheckJob(job);
+  return job;
+}
+
+std::multiset<std::string> HostsOfSpares(const auto& nodes) {
+  std::multiset<std::string> hosts;
+  for (const NodeSpec& node : nodes) {
+    if (node.spare) hosts.insert(ParseAddress(node.address).host);
+  }
+  return hosts;
+}
+
+TEST(Placement, ASpareHostHasEveryRoleOfTheFullestHost) {
+  const Job job = PlaceWithEtcd("a\nb\nc\nd", {.shards = 5, .spare_hosts = ParseHosts("x\ny")});
+  EXPECT_EQ(job.SpareNodes().size(), 2 * 4);
+  EXPECT_THAT(HostsOfSpares(job.coordinators), testing::ElementsAre("x", "y"));
+  EXPECT_THAT(HostsOfSpares(job.etcd_members), testing::ElementsAre("x", "y"));
+  EXPECT_THAT([] { PlaceWithEtcd("a\nb\nc", {.spare_hosts = ParseHosts("c")}); },
+              ThrowsMessage<InvalidArgument>(HasSubstr("c is among the others too")));
+}
+
+TEST(Placement, OnlyTheFirstHostsWithSpareServersGetTheOtherRoles) {
+  std::string hosts;
+  for (int i = 0; i < 40; ++i) hosts += fmt::format("node{}\n", i);
+  const Job job = PlaceWithEtcd(hosts, {.shards = 4, .spares = 20});
+  EXPECT_EQ(HostsOfSpares(job.coordinators).size(), 6);
+  EXPECT_EQ(HostsOfSpares(job.etcd_members), HostsOfSpares(job.coordinators));
+}
+
+TEST(Placement, ASpareMemberNeedsACoordinatorBesideItAndThreeMembers) {
+  const Job job = PlaceWithEtcd("a\nb\nc", {.spare_hosts = ParseHosts("x")});
+  Job alone = job;
+  alone.coordinators.pop_back();
+  EXPECT_THAT([&] { CheckJob(alone); }, ThrowsMessage<JobMistake>(HasSubstr("[[coordinator]]")));
+  Job few = job;
+  few.etcd_members[0].spare = true;
+  EXPECT_THAT([&] { CheckJob(few); }, ThrowsMessage<JobMistake>(HasSubstr("three members")));
+}
+
 TEST(Placement, KeepsASmallZoneInEveryShard) {
   const Job job = Place("a1 a\na2 a\na3 a\nb1 b\nb2 b\nc1 c", {.shards = 6});
   for (const auto& shard : job.ShardNodes()) {

@@ -53,21 +53,14 @@ class SpareMachine : public MachinesTest {
     });
   }
 
-  void AwaitRolesOn(const std::set<size_t>& machines) const {
-    std::set<std::string> hosts;
-    for (const size_t machine : machines) hosts.insert(HostName(machine));
-    AwaitStatus("the roles to be filled", [&](const json& status) {
-      return status["can_commit"] && HostsInRole(status, "etcd") == hosts &&
-             HostsInRole(status, "replica") == hosts && !Warns(status, "one more loss");
-    });
-  }
-
   // The timeout is short only while a machine is off, so that a busy one is not taken for lost.
-  void Replace(size_t machine, const std::set<size_t>& left) {
+  void Replace(size_t machine) {
     SwitchOff(machine);
     Succeed({"set", "replace_timeout=4"});
-    AwaitRolesOn(left);
-    AwaitStatus("it to be retired", [&](const json& status) { return IsRetired(status, machine); });
+    AwaitStatus("it to be replaced", [&](const json& status) {
+      return IsRetired(status, machine) && HostsInRole(status, "etcd").size() == 3 &&
+             status["can_commit"] && !Warns(status, "one more loss");
+    });
     Succeed({"set", "replace_timeout=3600"});
   }
 };
@@ -80,9 +73,7 @@ TEST_F(SpareMachine, TakesOverEveryRoleForGood) {
   std::erase_if(older.coordinators, [](const NodeSpec& node) { return node.spare; });
   SaveJob(older);
   Load load(scratch() / "workers");
-  ASSERT_NO_FATAL_FAILURE(Replace(0, {1, 2, 3}));
-  ASSERT_NO_FATAL_FAILURE(Replace(1, {2, 3, 4}));
-  ASSERT_NO_FATAL_FAILURE(Replace(2, {3, 4, 5}));
+  for (const size_t machine : {0, 1, 2}) ASSERT_NO_FATAL_FAILURE(Replace(machine));
   load.AwaitProgress();
 
   for (const size_t machine : {3, 4, 5}) SwitchOff(machine);
@@ -93,7 +84,10 @@ TEST_F(SpareMachine, TakesOverEveryRoleForGood) {
   for (const size_t machine : {0, 1, 2})
     EXPECT_TRUE(
         Eventually([&] { return Log(machine).find("has been replaced") != std::string::npos; }));
-  AwaitRolesOn({3, 4, 5});
+  const std::set spares = {HostName(3), HostName(4), HostName(5)};
+  AwaitStatus("the spares to hold every role", [&](const json& status) {
+    return HostsInRole(status, "etcd") == spares && HostsInRole(status, "replica") == spares;
+  });
   const uint64_t steps = load.Finish();
   PushOne();
   ExpectCount(steps + 1);

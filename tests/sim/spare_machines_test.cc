@@ -136,6 +136,34 @@ TEST_F(SpareMachines, NoSeatMovesWhileTheOneBeforeIsEmpty) {
   ExpectAllIsThere();
 }
 
+TEST_F(SpareMachines, OneThatIsLostUnusedIsAwaitedUntilItIsGivenUp) {
+  StartMachines(1);
+  machines_->CutPower(3);
+  RunFor(10s);
+  const auto restart = [this] {
+    for (const size_t machine : {0, 1, 2}) machines_->CutPower(machine);
+    for (const size_t machine : {0, 1, 2}) machines_->SwitchOn(machine);
+  };
+  restart();
+  ExpectStandstill();
+  machines_->GoOnWithout(3);
+  RunFor(5s);
+  restart();
+  ExpectAllIsThere();
+}
+
+TEST_F(SpareMachines, OneInTheLostZoneIsPreferredAndACrowdedZoneIsNamed) {
+  plan_.zones = {"a", "b", "c", "a", "b"};
+  StartMachines(2);
+  machines_->CutPower(1);
+  RunFor(10s);
+  EXPECT_THAT(machines_->voters(), ElementsAre(0, 2, 4));
+  machines_->CutPower(2);
+  RunFor(10s);
+  EXPECT_THAT(job_->ActiveCoordinator().Status().warnings(),
+              ElementsAre(testing::StartsWith("losing zone a would stop the job, since etcd")));
+}
+
 // Each episode takes a member's machine away, and strikes again at any moment of its replacement.
 // Machines return with any disk but one, and in any order. The oracles judge what follows.
 TEST_F(SpareMachines, OneGoodDiskIsEnoughWheneverThePowerFails) {
@@ -143,7 +171,8 @@ TEST_F(SpareMachines, OneGoodDiskIsEnoughWheneverThePowerFails) {
   Random& random = world_.random();
   std::vector<std::vector<Machines::DiskImage>> old_disks(machines_->count());
   const auto any_voter = [&] {
-    return random.Among(std::vector(machines_->voters().begin(), machines_->voters().end()));
+    std::vector voters(machines_->voters().begin(), machines_->voters().end());
+    return random.Among(voters);
   };
   for (int episode = 0; episode < 8; ++episode) {
     SCOPED_TRACE(episode);
@@ -156,8 +185,8 @@ TEST_F(SpareMachines, OneGoodDiskIsEnoughWheneverThePowerFails) {
     for (size_t i = 0; i < old_disks.size(); ++i) {
       if (all_go || i == spoilt) machines_->CutPower(i);
     }
-    machines_->ReplaceDisk(spoilt,
-                           random.OneIn(3) ? Machines::DiskImage() : random.Among(old_disks[spoilt]));
+    machines_->ReplaceDisk(
+        spoilt, random.OneIn(3) ? Machines::DiskImage() : random.Among(old_disks[spoilt]));
     for (size_t i = 0; i < old_disks.size(); ++i) {
       world_.After(random.Between(0s, 2s), [this, i] {
         machines_->Reconnect(i);

@@ -36,26 +36,24 @@ int Check(const Options& options) {
   for (const NodeReport& node : report.nodes) {
     if (!hosts.contains(ParseAddress(node.address).host)) continue;
     fmt::print("{}: {}\n", node.name, NameOf(node.state));
-    ready = ready && node.state == NodeState::kOk;
+    ready = ready && (node.state == NodeState::kOk || node.state == NodeState::kRetired);
   }
   for (const std::string& warning : report.OtherWarnings())
     fmt::print("Warning: {}\n", Printable(warning));
   return ready ? 0 : 1;
 }
 
-const CliCommand kHost("host", "Run and supervise all that the job file puts on this machine",
-                       [](CLI::App& app) {
-                         auto options = std::make_shared<Options>();
-                         AddJobOption(app, options->job);
-                         app.add_option("--name", options->name,
-                                        "This machine as the job file's addresses name it "
-                                        "(default: found by its name and addresses)");
-                         app.add_flag("--check", options->check,
-                                      "Start nothing, and succeed if all of its nodes are ok");
-                         return [options] {
-                           return options->check ? Check(*options) : Supervise(*options);
-                         };
-                       });
+const CliCommand kHost(
+    "host", "Run and supervise all that the job file puts on this machine", [](CLI::App& app) {
+      auto options = std::make_shared<Options>();
+      AddJobOption(app, options->job);
+      app.add_option("--name", options->name,
+                     "This machine as the job file's addresses name it "
+                     "(default: found by its name and addresses)");
+      app.add_flag("--check", options->check,
+                   "Start nothing, and succeed if all of its nodes are ok or retired");
+      return [options] { return options->check ? Check(*options) : Supervise(*options); };
+    });
 
 }  // namespace
 }  // namespace paceline

@@ -21,7 +21,7 @@ std::vector<std::string> Staying(const Report& report, const std::string& place,
   const std::set<std::string> there = NodesThatStopWith(report, {place});
   std::vector<std::string> staying;
   for (const NodeReport& node : report.nodes) {
-    if (!there.contains(node.name) || node.state == NodeState::kRetired) continue;
+    if (!there.contains(node.name) || node.state == NodeState::kRetired || node.stands_by) continue;
     const bool is_missed = !named.contains(node.name) && FindAssigned(after, node.name) != nullptr;
     if (node.kind != NodeKind::kServer || is_missed) staying.push_back(node.name);
   }

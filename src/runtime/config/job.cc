@@ -89,8 +89,6 @@ void CheckSpareMembers(const Job& job) {
       refuse("with `on_hosts = true`, and no `endpoints`");
     if (std::ranges::count(job.etcd_members, false, &NodeSpec::spare) < 3)
       refuse("beside three members that are none, since a majority must let it in");
-    if (std::ranges::count_if(job.etcd_members, is_beside) > 1)
-      refuse("on a host that has no other member");
     if (std::ranges::none_of(job.coordinators, is_beside))
       refuse("on a host with a [[coordinator]], which shows that the host is up");
   }

@@ -10,7 +10,7 @@ from verdict import CONTROL, conclude, need
 
 
 def main():
-    rig = Rig(servers=4, machines=1, init="--shards 2 --spares 4")
+    rig = Rig(servers=4, machines=1, init="--shards 2 --spares 4", spare_roles=False)
     lost = next(h for h in rig.servers if not any("etcd" in n for n in rig.nodes[h]))
     rest = [host for host in rig.servers if host != lost]
     servers = [name for name in rig.nodes[lost] if "coordinator" not in name]

@@ -14,7 +14,11 @@ from verdict import CONTROL, conclude
 
 def main():
     r = Rig(
-        servers=4, machines=1, init="--shards 1 --spares 4 --set replace_timeout=2", disk="400m"
+        servers=4,
+        machines=1,
+        init="--shards 1 --spares 4 --set replace_timeout=2",
+        disk="400m",
+        spare_roles=False,
     )
     old = r.host_of["etcd0"]
     new = next(h for h in r.servers if not any(n.startswith("etcd") for n in r.nodes[h]))

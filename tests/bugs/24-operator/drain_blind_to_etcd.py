@@ -10,7 +10,7 @@ from verdict import CONTROL, conclude
 
 
 def main():
-    rig = Rig(servers=4, machines=1, init="--shards 2 --spares 4")
+    rig = Rig(servers=4, machines=1, init="--shards 2 --spares 4", spare_roles=False)
     host = next(h for h in rig.servers if not any("coordinator" in n for n in rig.nodes[h]))
     (member,) = (name for name in rig.nodes[host] if "etcd" in name)
     sh(f"{CLI} credentials operator --operator --job job")

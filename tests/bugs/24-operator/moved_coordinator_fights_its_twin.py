@@ -30,7 +30,7 @@ def make_leader(rig, name):
 
 
 def main():
-    rig = Rig(servers=4, machines=1, init="--shards 2 --spares 4")
+    rig = Rig(servers=4, machines=1, init="--shards 2 --spares 4", spare_roles=False)
     old = next(h for h in rig.servers if not any("etcd" in n for n in rig.nodes[h]))
     new = next(h for h in rig.servers if not any("coordinator" in n for n in rig.nodes[h]))
     name = next(n for n in rig.nodes[old] if "coordinator" in n)

@@ -22,7 +22,7 @@ from verdict import CONTROL, conclude, need
 
 
 def main():
-    r = Rig(servers=4, machines=1, disk="600m", init="--shards 1 --spares 4")
+    r = Rig(servers=4, machines=1, disk="600m", init="--shards 1 --spares 4", spare_roles=False)
     need(push(10), "first steps")
     holds = {h: any(n.startswith("shard") for n in r.nodes[h]) for h in r.servers}
     has_etcd = [h for h in r.servers if any(n.startswith("etcd") for n in r.nodes[h])]

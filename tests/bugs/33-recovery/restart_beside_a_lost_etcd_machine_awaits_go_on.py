@@ -12,7 +12,7 @@ from verdict import CONTROL, conclude, need
 
 
 def main():
-    rig = Rig(servers=4, machines=1, disk="600m", init="--shards 1 --spares 4")
+    rig = Rig(servers=4, machines=1, disk="600m", init="--shards 1 --spares 4", spare_roles=False)
     lost, restarted, _ = (host for node, host in rig.host_of.items() if node.startswith("etcd"))
     need(push(1, 90), "a first step")
     rig.off(lost)

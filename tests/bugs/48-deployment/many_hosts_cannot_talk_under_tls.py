@@ -52,7 +52,7 @@ def main(folder):
         for n in names
         if n.startswith("coord")
     }
-    verdict.need(len(leading) == 3, made.stdout[:300])
+    verdict.need(len(leading) == 3 + 6, made.stdout[:300])  # With the spare ones.
     for host in leading:
         subprocess.Popen(
             ["paceline", "host", "--job", "job", "--name", host],

@@ -47,11 +47,20 @@ for step in me.steps():
 class Rig:
     """Hosts s0.. run the servers, m0.. are for workers, and `op` is the operator's.
 
-    The last `spares` of the servers are spare machines.
+    The last `spares` of the servers are spare machines. Without `spare_roles`, only servers
+    have spares, as in a job file of 0.9.0.
     """
 
     def __init__(
-        self, servers=3, machines=2, mbit=0, init="--shards 2", disk="2g", memory_mb=0, spares=0
+        self,
+        servers=3,
+        machines=2,
+        mbit=0,
+        init="--shards 2",
+        disk="2g",
+        memory_mb=0,
+        spares=0,
+        spare_roles=True,
     ):
         sh("mount -t tmpfs none /run && mkdir /run/rig && ip link add switch up type bridge")
         os.chdir("/run/rig")
@@ -76,10 +85,10 @@ class Rig:
         if spares:
             self.list_hosts("spares.txt", self.servers[-spares:])
             init += " --spare-hosts spares.txt"
-        self.layout = sh(
-            f"{CLI} init --job job --hosts hosts.txt --data-dir /run/rig/data {init} && "
-            f"{CLI} credentials host --host --job job && {CLI} credentials workers --job job"
-        )
+        self.layout = sh(f"{CLI} init --job job --hosts hosts.txt --data-dir /run/rig/data {init}")
+        if not spare_roles:
+            self.drop_spare_roles()
+        sh(f"{CLI} credentials host --host --job job && {CLI} credentials workers --job job")
         self.nodes = {
             h: re.split(
                 r"[ ,]+", re.search(rf"^  {re.escape(self.ip[h])}: (.*)", self.layout, re.M)[1]
@@ -100,6 +109,16 @@ class Rig:
 
     def list_hosts(self, path, hosts):
         Path(path).write_text("".join(f"{self.ip[h]} z{int(h[1:]) % 3}\n" for h in hosts))
+
+    def drop_spare_roles(self):
+        file, kept = Path("job/job.toml"), []
+        for entry in re.split(r"(?m)^(?=\[)", file.read_text()):
+            if entry.startswith("[[server]]") or "spare = true" not in entry:
+                kept.append(entry)
+            else:
+                name = re.search(r'name = "(.*)"', entry)[1]
+                self.layout = re.sub(rf" {name}\b", "", self.layout)
+        file.write_text("".join(kept))
 
     def cap(self, h, mbit):
         for tc in (f"tc qdisc replace dev p{h}", f"tc -n {h} qdisc replace dev eth0"):

@@ -37,6 +37,8 @@ void AddSpareMachines(const Plan& plan, CoordinatorConfig& config) {
   if (plan.spare_machines == 0) return;
   for (const pb::Node& member : ControlNodes(plan, "e", Etcd::kMembers))
     config.etcd_members.push_back({member, config.etcd_members.size() >= Etcd::kMembers});
+  for (size_t i = 0; i < plan.zones.size(); ++i)
+    config.etcd_members.at(i).node.set_zone(plan.zones[i]);
   for (size_t machine = Etcd::kMembers; machine < config.coordinators.size(); ++machine) {
     config.spare_coordinators.push_back(config.coordinators[machine]);
     for (pb::Node& server : MakeNodes(fmt::format("x{}", machine), plan.shards)) {

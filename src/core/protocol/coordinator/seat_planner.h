@@ -13,17 +13,25 @@ class SeatPlanner {
  public:
   SeatPlanner(const CoordinatorConfig& config, RecordKeeper& keeper, const Exposure& exposure,
               EventLog& event_log)
-      : members_(config.etcd_members), keeper_(keeper), exposure_(exposure), event_log_(event_log) {}
+      : config_(config),
+        members_(config.etcd_members),
+        keeper_(keeper),
+        exposure_(exposure),
+        event_log_(event_log) {}
 
   // Replaces a member that has been away for this long.
   void Review(Duration patience);
-  // A spare that is drained while its host is silent is retired, so that no founding waits for it.
-  void OnVacate(const pb::MoveRequest& request);
+  // Empty unless a spare has given one zone the majority.
+  std::string Warning() const;
 
  private:
+  void RetireReleasedSpares(const EtcdSeats& seats);
+  // The seated members but `except` that are in this one's zone.
+  size_t InZoneOf(size_t member, const EtcdSeats& seats, size_t except) const;
   std::optional<size_t> BestSpare(const EtcdSeats& seats, size_t leaver) const;
   void Retire(size_t leaver, std::optional<size_t> successor);
 
+  const CoordinatorConfig& config_;
   const std::vector<EtcdCandidate>& members_;
   RecordKeeper& keeper_;
   const Exposure& exposure_;
