@@ -74,6 +74,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [etcd, and how we use it](etcd.md)
 - [Rebuilding a replica under load](rebuilding.md)
 - [Moving a replica](moving-replicas.md)
+- [Spare machines](spare-machines.md)
 - [Time in which nobody could be heard](unheard-time.md)
 - [Judging workers](judging-workers.md)
 - [Restarting under load](planned-handover.md)

@@ -96,3 +96,15 @@ PyTorch; 12 of its 15 cases failed at first.
 | A collection needs no parameter | **No.** Freezing, groups and casts all work through parameters, and each was ignored. It now has an empty one |
 | Nobody changes weights, or brings optimizer state | **Both were dropped silently**, as was a rate raised from 0. They are refused now |
 | Adam's `t` is the job's clock | PyTorch counts each parameter's own steps. They differ only for one that misses gradients. The ledger does not know which tables a step touched, so this is a stated limit |
+
+## Slurm, Kubernetes and later etcd
+
+Run on Slurm 22.05.8 and 24.11.5, and on Kubernetes 1.34 without a kubelet.
+
+| assumption | verdict |
+|---|---|
+| `srun --whole` gives the servers the node | **Not on 24.11 after `--cpus-per-task`**: they had 3 of 6 cores. Their steps no longer see the variables that shape tasks |
+| `--ntasks-per-node=1` suits any allocation | **Fatal after `--ntasks-per-gpu`**, on both. The same fix |
+| `backoffLimit` lets each worker restart that often | **It is the sum.** The Job now has `backoffLimitPerIndex` |
+| A pod restarts a node that is killed for memory | **Under cgroup v2 the whole container goes.** Only the kubelet can change that. It is one machine's restart, and the page says so. Not run |
+| Any etcd may be bundled | **3.8 drops `--max-snapshots`**, so we no longer pass it. Not run |
