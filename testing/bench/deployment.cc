@@ -49,8 +49,8 @@ Deployment::Deployment(const Hosts& hosts, const ClusterShape& shape, const fs::
 }
 
 Deployment::~Deployment() {
-  std::vector<Process> processes;
-  for (const auto& [address, supervisor] : supervisors_) processes.push_back(supervisor);
+  const auto running = std::views::values(supervisors_);
+  std::vector<Process> processes(running.begin(), running.end());
   StopProcesses(processes, SIGTERM);
 }
 
