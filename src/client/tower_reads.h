@@ -34,15 +34,11 @@ class TowerReads {
 
   // Makes a step's slices. Its towers and hot rows go apart, unless its wave has no use for them.
   void Split(std::span<const TableRows> rows, StepContents& step);
-  // Call just before a push. A step that has not waited for the last wave's preview does so now.
-  void AwaitWave();
   double cold_share() const { return hint_maker_.cold_share(); }
 
  private:
   void AwaitQuorum(Deadline deadline);
   void AwaitPreview(Deadline deadline);
-  void Refresh(const PreviewReader& preview, const Previews::Answer& answer, const TableKeys& table,
-               std::span<float> rows) const;
   Read::State ServeWithPreview(std::span<const TableKeys> tables, const OpenStep& step,
                                Deadline deadline);
 
@@ -50,10 +46,6 @@ class TowerReads {
   StepReader& reader_;
   HintMaker hint_maker_;
   bool asks_for_previews_ = false;
-  std::optional<double> owed_progress_;  // While the open step has put its wait off.
-  Clock clock_ = 0;                      // Of the last read,
-  MemberId member_ = 0;                  // and who made it.
-  OwnKeys cold_keys_;
   std::optional<ReadEpoch::Mark> read_in_;
   std::set<TableId> pushed_;  // The tables that the last step has trained,
   Version pushed_in_ = 0;     // and their epoch.
