@@ -19,7 +19,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A short exchange](short-exchange.md)
 - [A shorter clock on the scale models](shorter-clock.md)
 - [A burst that overflows its own machine's queue](own-queue.md)
-- [Servers that stutter](stuttering-servers.md)
+- [Servers that stutter](stuttering-servers.md), and [going on without a late shard](late-shards.md)
+- [The first seconds](the-first-seconds.md)
 - [The coordinator's load with 800 workers](one-release-a-host.md)
 - [A bound that the coordinator chooses](auto-mode.md)
 - [Where the durable lane's links idle](durable-lane.md)

@@ -28,3 +28,4 @@ We showed this apart from Paceline: 16 connections wrote 45 KB each through `tbf
 After each write the transport asks whether bytes are unsent. If so it nudges the socket every 4 ms, until they have left or have not moved in 50 tries. Loopback connections skip this.
 
 [A shorter clock](shorter-clock.md) has what it gains. Its test gives a route a timeout of 100 s, so that only a nudge can deliver a burst in time.
+It first wanted all of the burst, and failed one run in 80. Packets were lost without the sender being told, we think when two cores met at the queue. It now runs on one core, and wants half.
