@@ -52,7 +52,7 @@ A restart of the whole job must not wait for machines that are gone for good. It
 It also makes late membership calls harmless, since whoever was retired may be removed at any time.
 
 The price is that a machine which reboots for over `replace_timeout` is idle until it is added under new names. So servers are retired only in a job that has a machine with nothing but spares, only a whole machine at a time,
-and only while no shard is crowded. In any other job a replaced replica stays a spare for its shard. A member of etcd is retired in both. For the same reason a spare that has put two members into one zone does not give way again: `status` names that zone.
+and only while no shard has two replicas on one host. At first a crowded zone also held it back, and a tester's job then waited after a power cut for a machine that had been replaced. In any other job a replaced replica stays a spare for its shard. A member of etcd is retired in both. For the same reason a spare that has put two members into one zone does not give way again: `status` names that zone.
 
 ## The warning
 

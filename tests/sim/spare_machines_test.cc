@@ -160,8 +160,12 @@ TEST_F(SpareMachines, OneInTheLostZoneIsPreferredAndACrowdedZoneIsNamed) {
   EXPECT_THAT(machines_->voters(), ElementsAre(0, 2, 4));
   machines_->CutPower(2);
   RunFor(10s);
-  EXPECT_THAT(job_->ActiveCoordinator().Status().warnings(),
-              ElementsAre(testing::StartsWith("losing zone a would stop the job, since etcd")));
+  EXPECT_THAT(
+      job_->ActiveCoordinator().Status().warnings(),
+      testing::Contains(testing::StartsWith("losing zone a would stop the job, since etcd")));
+  for (const size_t machine : {0, 3, 4}) machines_->CutPower(machine);
+  for (const size_t machine : {0, 3, 4}) machines_->SwitchOn(machine);
+  ExpectAllIsThere();
 }
 
 // Each episode takes a member's machine away, and strikes again at any moment of its replacement.

@@ -1,6 +1,9 @@
 #include "sim/job/cluster.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "core/base/host_name.h"
 
 namespace paceline::sim {
 namespace {
@@ -46,6 +49,13 @@ void AddSpareMachines(const Plan& plan, CoordinatorConfig& config) {
       config.spares.push_back(std::move(server));
     }
   }
+  const auto place = [&](pb::Node& server) {
+    for (const EtcdCandidate& member : config.etcd_members) {
+      if (OnOneHost(member.node.address(), server.address())) server.set_zone(member.node.zone());
+    }
+  };
+  std::ranges::for_each(std::views::join(config.shards), place);
+  std::ranges::for_each(config.spares, place);
 }
 
 SlotMap FirstSlotMap(const Plan& plan) {

@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
+#include <set>
 
 #include "core/base/host_name.h"
 
@@ -33,12 +35,12 @@ LostMachines::LostMachines(const CoordinatorConfig& config, const Host& host,
   if (std::ranges::none_of(config.spare_coordinators, is_on_spare_machine)) machines_.clear();
 }
 
-void LostMachines::Review(Duration patience, const std::function<bool()>& can_do_without) {
+void LostMachines::Review(Duration patience) {
   const auto is_heard = std::bind_front(&ReplicaRoster::Reaches, &roster_);
   for (auto& [host, machine] : machines_) {
     if (std::ranges::any_of(machine.servers, is_heard)) machine.heard = host_.Now();
     const bool is_lost = host_.Now() - machine.heard >= std::max(patience, timing::kLongestStall);
-    if (is_lost && IsReplaced(machine) && can_do_without()) Retire(host, machine);
+    if (is_lost && IsReplaced(machine) && AreShardsSpread()) Retire(host, machine);
   }
 }
 
@@ -57,6 +59,17 @@ bool LostMachines::IsReplaced(const Machine& machine) const {
     is_awaited |= std::ranges::count(keeper_.releases(), server, &pb::Release::name) == 0;
   }
   return was_used && is_awaited;
+}
+
+// While a shard has two replicas on one host, a machine that returns is needed.
+bool LostMachines::AreShardsSpread() const {
+  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+    std::set<std::string_view> hosts;
+    for (const ReplicaRoster::Slot& slot : roster_.slots(shard)) {
+      if (!hosts.insert(HostOf(slot.node.address())).second) return false;
+    }
+  }
+  return true;
 }
 
 void LostMachines::Retire(const std::string& host, const Machine& machine) {

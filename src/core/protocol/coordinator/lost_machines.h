@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -21,7 +20,7 @@ class LostMachines {
   LostMachines(const CoordinatorConfig& config, const Host& host, const ReplicaRoster& roster,
                RecordKeeper& keeper, EventLog& event_log);
 
-  void Review(Duration patience, const std::function<bool()>& can_do_without);
+  void Review(Duration patience);
 
  private:
   struct Machine {
@@ -31,6 +30,7 @@ class LostMachines {
   };
 
   bool IsReplaced(const Machine& machine) const;
+  bool AreShardsSpread() const;
   void Retire(const std::string& host, const Machine& machine);
 
   const Host& host_;
