@@ -98,6 +98,7 @@ TEST_F(Reshard, ABoundedTableIsWithinEachNewShardsPart) {
     job_->Reshard(shards);
     Await("the move",
           [&] { return ledger().shards() == shards && version() > ledger().resharded_at(); });
+    EXPECT_GT(ledger().pins().tables_changed(), ledger().resharded_at());  // For followers.
     Observe();
     LetWorkersGoOn();
     AwaitProgress();

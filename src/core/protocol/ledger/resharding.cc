@@ -96,6 +96,9 @@ bool Ledger::AbandonReshard(uint32_t layout) {
 
 void Ledger::AdvanceReshard(const pb::Manifest& manifest, RoundEffect& effect) {
   effect.trims_all = state_.resharded_at() != 0 && version() == state_.resharded_at() + 1;
+  const auto is_bounded = [](const pb::TableRecord& table) { return table.spec().max_rows() > 0; };
+  if (effect.trims_all && std::ranges::any_of(state_.tables(), is_bounded))
+    NoteTablesChanged(*state_.mutable_pins(), version());
   if (manifest.reshard_case() == pb::Manifest::RESHARD_NOT_SET) return;
   Insist(state_.has_resharding() && !IsFenced(state_) && manifest.commands().empty(),
          "only a reshard that is under way advances, in a round without commands");
