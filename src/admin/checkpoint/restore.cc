@@ -1,12 +1,17 @@
 #include "admin/checkpoint/restore.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <future>
+#include <mutex>
 #include <numeric>
 #include <thread>
 
 #include "client/operator.h"
+#include "core/base/task_pool.h"
 #include "core/model/footprint.h"
 #include "core/protocol/client/restore_script.h"
 #include "core/protocol/ledger/pass_files.h"
@@ -17,8 +22,10 @@
 namespace paceline {
 namespace {
 
+// Each takes a shard of the checkpoint at a time, and has an upload in flight.
+constexpr uint32_t kMostReaders = 8;
 // So that reading, sending, logging and applying overlap.
-constexpr size_t kUploadsInFlight = 3;
+constexpr size_t kMoreUploadsInFlight = 2;
 constexpr int kForebearsKept = 256;
 
 void AddForebear(const std::string& job, google::protobuf::RepeatedPtrField<std::string>& jobs) {
@@ -36,6 +43,31 @@ uint64_t Unevenness(const Catalog& catalog, uint32_t shards) {
   return std::ranges::max(bytes) - std::reduce(bytes.begin(), bytes.end()) / shards;
 }
 
+// Commands that are on their way. Any thread may add one. After a failure, every call throws that.
+class InFlight {
+ public:
+  explicit InFlight(size_t most) : most_(most) {}
+
+  void Add(std::function<void()> run) {
+    const std::scoped_lock lock(mutex_);
+    SettleAllBut(most_ - 1);
+    commands_.push_back(std::async(std::launch::async, std::move(run)));
+  }
+  void Settle() {
+    const std::scoped_lock lock(mutex_);
+    SettleAllBut(0);
+  }
+
+ private:
+  void SettleAllBut(size_t count) {
+    for (; commands_.size() > count; commands_.pop_front()) commands_.front().get();
+  }
+
+  size_t most_;
+  std::mutex mutex_;
+  std::deque<std::shared_future<void>> commands_;
+};
+
 }  // namespace
 
 Undone RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access, RestoreInto into) {
@@ -44,8 +76,23 @@ Undone RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access, 
   job.Barrier(access.timeout);  // The job file may have another number of shards.
   // Damage, and want of room, must show before the job is touched.
   Footprint footprint(job.shards());
-  const VisitSection measure = std::bind_front(&Footprint::Add, &footprint);
-  checkpoint.ForEachSection(measure, measure);
+  const uint32_t threads = std::min({kMostReaders, checkpoint.shards(), job.shards()});
+  TaskPool readers("restore", threads - 1);
+  const auto for_each_section = [&](const VisitSection& tables, const VisitSection& archive) {
+    std::atomic<bool> has_failed = false;
+    readers.ForEach(checkpoint.shards(), [&](size_t shard) {
+      if (has_failed) return;
+      absl::Cleanup note_failure = [&] { has_failed = true; };
+      checkpoint.ForEachSectionOf(shard, tables, archive);
+      std::move(note_failure).Cancel();
+    });
+  };
+  std::mutex footprint_mutex;
+  const VisitSection measure = [&](const Section& section) {
+    const std::scoped_lock lock(footprint_mutex);
+    footprint.Add(section);
+  };
+  for_each_section(measure, measure);
   pb::LedgerState ledger = checkpoint.ledger();
   AddForebear(checkpoint.index().job_id(), *ledger.mutable_forebears());
   const Job file = LoadJob(access.path);
@@ -55,7 +102,7 @@ Undone RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access, 
   const RestoreScript script(
       {checkpoint.id(), ledger,
        footprint.OnFullestShard() + Unevenness(checkpoint.catalog(), job.shards()),
-       std::bind_front(&Checkpoint::ForEachSection, &checkpoint)},
+       for_each_section},
       {.shards = job.shards(),
        .replace = into != RestoreInto::kEmptyJob,
        .keeps_through = is_own ? ledger.version() : 0,
@@ -65,20 +112,18 @@ Undone RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access, 
     command.set_author(access.author);
     return job.Run(std::move(command), access.timeout, std::move(upload));
   };
-  std::deque<std::future<pb::Outcome>> in_flight;
-  const auto settle_all_but = [&](size_t count) {
-    for (; in_flight.size() > count; in_flight.pop_front()) in_flight.front().get();
-  };
+  InFlight in_flight(threads + kMoreUploadsInFlight);
   const auto send = [&](pb::Command command, std::vector<Payload> upload) {
-    settle_all_but(kUploadsInFlight - 1);
-    in_flight.push_back(std::async(std::launch::async, run, std::move(command), std::move(upload)));
+    in_flight.Add([&run, command = std::move(command), upload = std::move(upload)]() mutable {
+      run(std::move(command), std::move(upload));
+    });
   };
   // With a slice for every shard, it cannot run before each primary has taken one from this
   // machine.
   const pb::Outcome begun =
       run(script.first_command(), std::vector(job.shards(), SliceWithoutSections()));
   const Time leases_end = std::chrono::steady_clock::now() + kViewLease;
-  script.SendTheRest(begun, {send, [&] { settle_all_but(0); }});
+  script.SendTheRest(begun, {send, [&] { in_flight.Settle(); }});
   if (into != RestoreInto::kEmptyJob) std::this_thread::sleep_until(leases_end);
   Undone undone;
   undone.ended_workers.assign(begun.ended_workers().begin(), begun.ended_workers().end());

@@ -45,7 +45,9 @@ class SliceBuilder {
   void AddRun(const Section& section);
   void AddBlockState(const Section& section);
   void AddBlocks(const Section& section);
-  void Gather(uint32_t index, SectionHeader header, uint64_t key, std::span<const float> row);
+  void AddRows(const Section& section);
+  void Gather(uint32_t index, SectionHeader header, std::span<const uint64_t> keys,
+              std::span<const float> rows);
 
   std::vector<std::vector<Gathered>> shards_;
   Catalog own_blocked_;

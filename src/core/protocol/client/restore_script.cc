@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <map>
+#include <memory>
+#include <mutex>
 #include <set>
 
 #include "core/protocol/ledger/pass_queue.h"
@@ -140,6 +142,31 @@ class Uploads {
   SliceBuilder slices_;
 };
 
+// The same for several threads, each of which borrows a builder for a section.
+class SharedUploads {
+ public:
+  explicit SharedUploads(std::function<std::unique_ptr<Uploads>()> make) : make_(std::move(make)) {}
+
+  void Add(const Section& section) {
+    std::unique_lock lock(mutex_);
+    if (idle_.empty()) idle_.push_back(make_());
+    std::unique_ptr<Uploads> uploads = std::move(idle_.back());
+    idle_.pop_back();
+    lock.unlock();
+    uploads->WithCapacity().Add(section);
+    lock.lock();
+    idle_.push_back(std::move(uploads));
+  }
+  void Flush() {
+    for (const std::unique_ptr<Uploads>& uploads : idle_) uploads->Flush();
+  }
+
+ private:
+  std::function<std::unique_ptr<Uploads>()> make_;
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<Uploads>> idle_;
+};
+
 }  // namespace
 
 RestoreScript::RestoreScript(Source source, Target target)
@@ -174,7 +201,7 @@ void RestoreScript::SendTheRest(const pb::Outcome& begun, const Sink& sink) cons
   for (const pb::TableRecord& table : source_.ledger.tables()) {
     if (table.spec().has_blocks()) blocked[TableIdOf(table.spec().name())] = table.spec();
   }
-  Uploads tables(command, target_, sink, std::move(blocked));
+  SharedUploads tables([&] { return std::make_unique<Uploads>(command, target_, sink, blocked); });
   Uploads archive(for_archive, target_, sink);
   PositionFinder positions(begun.names());
   // The saved ledger is newer than its archive. Each row is sent with one value only, so that
@@ -183,7 +210,9 @@ void RestoreScript::SendTheRest(const pb::Outcome& begun, const Sink& sink) cons
   for (const ArchiveEntry& entry : overflow_) {
     for (size_t row = 0; row < RowsOfEntry(entry); ++row) outdated.insert(entry.key + row);
   }
+  std::mutex archive_mutex;
   const auto add_archived = [&](const Section& section) {
+    const std::scoped_lock lock(archive_mutex);
     positions.Add(section);
     if (section.kind != SectionKind::kSparse) return archive.WithCapacity().Add(section);
     for (size_t row = 0; row < section.rows; ++row) {
@@ -192,8 +221,7 @@ void RestoreScript::SendTheRest(const pb::Outcome& begun, const Sink& sink) cons
                                     section.Row(row));
     }
   };
-  source_.for_each_section([&](const Section& section) { tables.WithCapacity().Add(section); },
-                           add_archived);
+  source_.for_each_section([&](const Section& section) { tables.Add(section); }, add_archived);
   tables.Flush();
   for (const ArchiveEntry& entry : overflow_) AddRows(entry, archive.WithCapacity());
   archive.Flush();

@@ -19,6 +19,7 @@ class RestoreScript {
     uint64_t id = 0;
     const pb::LedgerState& ledger;
     uint64_t shard_bytes = 0;  // What its tables take on the target's fullest shard.
+    // It may call the visitors on several threads at once, which then call the sink's `send`.
     std::function<void(const Visitor& tables, const Visitor& archive)> for_each_section;
   };
   struct Target {

@@ -1,9 +1,11 @@
 #include "core/protocol/replica/image_cache.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "core/base/hash.h"
 #include "core/protocol/timing/replication.h"
+#include "core/protocol/wire/image_reminders.h"
 
 namespace paceline {
 namespace {
@@ -31,7 +33,8 @@ void ImageCache::Keep(LentImage::Use use) {
   for (const auto& [peer, request] : std::exchange(early_, {})) OnRequest(peer, request, {});
   if (entries_.size() <= kMaxImages) return;
   const auto worth = [](const auto& e) {
-    return std::pair(e.second.image->use != LentImage::Use::kNone, e.second.used);
+    const LentImage::Use use = e.second.image->use;
+    return std::tuple(use != LentImage::Use::kNone, use != LentImage::Use::kStandby, e.second.used);
   };
   Drop(std::ranges::min_element(entries_, {}, worth)->first);
 }
@@ -69,6 +72,10 @@ void ImageCache::OnRequest(Peer from, const pb::ImageRequest& request,
   Entry& entry = found->second;
   NoteUse(entry);
   entry.borrowers.insert(from);
+  const bool stands_by = request.piece() == kRemindsStandby;
+  LentImage::Use former = stands_by ? LentImage::Use::kCheckpoint : LentImage::Use::kStandby;
+  entry.image->use.compare_exchange_strong(
+      former, stands_by ? LentImage::Use::kStandby : LentImage::Use::kCheckpoint);
   if (!entry.frozen) return void(entry.waiting.emplace_back(from, std::move(wanted)));
   SendPiece(from, found->first, entry.id, entry.image, std::move(wanted));
 }

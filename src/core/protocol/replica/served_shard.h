@@ -21,7 +21,7 @@ struct Image {
 
 // An image that others download. It gives way if it would need too much memory.
 struct LentImage {
-  enum class Use { kRebuild, kCheckpoint, kNone };  // The later give way first.
+  enum class Use { kRebuild, kCheckpoint, kStandby, kNone };  // The later give way first.
   std::atomic<Use> use = Use::kCheckpoint;
   // Its borrowers seem to be gone, so it gives way before the rest.
   std::atomic<bool> idle = false;
