@@ -24,6 +24,17 @@ The goal is a move with no restart, a pause of under 2 s for 2 GB of tables, and
 Old replicas keep the set of keys written since the last copy. Comparing two frozen images instead would read every row in the pause.
 Snapshots are not copied, since each could double the bytes. Their readers keep the old servers' addresses.
 
+## Figures
+
+`benchmarks/reshard 200` moves 200 MB between 2 and 3 shards of three replicas on disk, under four workers with steps of 100 ms. These are three moves, on 32 cores that other work kept overloaded.
+
+| | Move, s | Longest gap between saves, s | Goodput |
+|---|---|---|---|
+| At first | 2.5 to 3.4 | 0.49 to 0.61 | 78 to 85% |
+| As released | 1.5 to 2.9 | 0.17 to 0.24, against 0.14 to 0.16 before the move | 85 to 88% |
+
+So goodput misses the goal there. 2 GB has not been timed.
+
 ## What failed
 
 - A new server could ask for a copy just before its source had applied that version. It asked again only after 250 ms, which made up half of a pause of 0.5 to 0.6 s. The source now keeps the request.
@@ -36,4 +47,4 @@ Nothing paces the copies: on simulated links that were full already, they have m
 A coordinator reads the job file only as it starts. If it has missed a move that etcd then forgets, and the old servers are deleted, it waits for them until it is restarted.
 A client cuts its kept steps under its own lock.
 
-The simulator draws reshards from seed 3,000,000,000 on. It has no followers, and reads no snapshot across a move: `tests/python/test_reshard.py` does.
+The simulator draws reshards from seed 3,000,000,000 on. No test notices if a fence does not count as a change of the job (`ChangesJob`). The simulator has no followers, and reads no snapshot across a move: `tests/python/test_reshard.py` does.
