@@ -47,7 +47,7 @@ class Hosts(Rig):
         self.has_spares = bool(spares) or "spares" in options.init
         self.has_successors = self.has_spares or bool(options.reshards)
         super().__init__(options.servers + spares, 3, init=options.init, disk="1g", spares=spares)
-        self.spares = self.servers[options.servers :]
+        self.in_use, self.spares = options.servers, self.servers[options.servers :]
 
     def well(self):
         status = self.status()

@@ -1,6 +1,6 @@
 """An operator who reshards again and again, as docs/resharding.md says, whatever else fails.
 
-Its commands are killed at any point, and it abandons some moves.
+Its commands are killed at any point, and it abandons some moves, as it must if a host is lost.
 """
 
 import contextlib
@@ -42,35 +42,37 @@ class Resharder(threading.Thread):
     def move(self, wanted):
         """Gives the number of shards that the last command has reported."""
         self.deadline = time.monotonic() + PATIENCE
-        self.hosts.list_hosts("next.txt", self.hosts.servers)
+        listed = self.hosts.servers[: self.hosts.in_use]
+        self.hosts.list_hosts("next.txt", listed)
         self.insist(wanted, "--prepare", "--hosts", "next.txt")
         self.hand_out_folders()
         if random.random() < 0.6:
             with contextlib.suppress(subprocess.TimeoutExpired):
                 self.command(wanted, kill_after=random.uniform(0.05, 3))
-        if random.random() < 0.2:
-            wanted = self.abandon(wanted)
-        else:
-            self.insist(wanted)
+        is_finished = random.random() < 0.8 and self.insist(
+            wanted, unless=lambda _: {*listed} - {*self.hosts.servers}
+        )
+        reached = wanted if is_finished else self.abandon(wanted)
         self.hand_out_folders()
-        return wanted
+        return reached
 
     def abandon(self, wanted):
         """It is too late for that if the job has moved meanwhile."""
-        if self.insist(self.shards, may_say="servers of their own"):
+        if self.insist(self.shards, unless=lambda error: "servers of their own" in error):
             return self.shards
         self.insist(wanted)
         return wanted
 
-    def command(self, *words, kill_after=None):
+    def command(self, *words, kill_after):
         line = [CLI, "reshard", *map(str, words), "--drop-snapshots", "--timeout", "8"]
         line = ["nsenter", "--net=/run/netns/op", *line, "--job", "job"]
         return subprocess.run(line, capture_output=True, text=True, timeout=kill_after)
 
-    def insist(self, *words, may_say=None):
+    def insist(self, *words, unless=lambda _: False):
+        """Repeats a command until it succeeds. False if it has given up instead."""
         while (done := self.command(*words, kill_after=PATIENCE)).returncode:
             self.note("reshard_failed", args=words, err=done.stderr[-300:])
-            if may_say and may_say in done.stderr:
+            if unless(done.stderr):
                 return False
             if time.monotonic() > self.deadline:
                 raise TimeoutError(done.stderr[-300:])
