@@ -74,6 +74,9 @@ class Hosts(Rig):
 
     def off(self, *hosts):
         if hosts := self.running(hosts):
+            # The nodes of a paused host would outlive it.
+            send(signal.SIGSTOP, map(self.pid, hosts))
+            send(signal.SIGKILL, [pid for host in hosts for pid in self.nodes_of(host)])
             super().off(*hosts)
         for host in hosts if self.ext4 else []:
             self.forget_unsynced(host)
