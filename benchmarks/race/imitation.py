@@ -1,6 +1,6 @@
 """Imitates a race in one process, to find settings and the share of the pass that a target needs.
 
-    python benchmarks/race/imitation.py paceline:age=3:bits=auto rpc --models dcn --device cuda
+    python benchmarks/race/imitation.py paceline paceline:age=0:bits=32 rpc --device cuda
 
 `paceline` takes one step a clock. `rpc` has the rival's own optimizers, to which each push comes
 after one of every other worker. An entry may also set the fields of Conditions.
@@ -11,7 +11,7 @@ import itertools
 import json
 import math
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from functools import cache, partial
@@ -19,6 +19,7 @@ from typing import NamedTuple
 
 import torch
 from hosts import Result, processes
+from links import Links
 from logs import Batch, Layout, Teacher
 from models import TOWERS, make_tower
 from on_async_peers import Push, Tower
@@ -31,9 +32,12 @@ from torch.nn.functional import embedding
 from torch.nn.utils import parameters_to_vector, vector_to_parameters
 from tuning import RunningClip
 
+from paceline.torch.loop.source import FRESH_CLOCKS
+
 _PROBES = 20
 _HOST_WORKERS = 8
 _HOT_SHARE = 1 / 3000  # Of the examples touch a hot row, or more.
+_UNSAVED_WAVES = 2  # Which a cold row lacks even if it is not fetched early.
 _TURNS = 8  # The rival's pushes of a clock are computed in so many groups.
 
 Model = tuple[Tensor, Tensor]  # The tower's weights in one vector, and the rows of a joined table.
@@ -41,7 +45,7 @@ Model = tuple[Tensor, Tensor]  # The tower's weights in one vector, and the rows
 
 class Conditions(NamedTuple):
     late: float = 0.2  # The share of Paceline's steps that miss their wave, and join the next.
-    age: float = 0  # The clocks by which its reads of all but the hot rows lag.
+    age: float = 3  # The clocks by which its reads of all but the hot rows lag. 0 is exact reads.
     # Each example stands for so many, and has the mean of their clicks. That is so many times less
     # work for the same noise of the labels, but fewer rare ids are seen.
     repeats: float = 1
@@ -49,29 +53,10 @@ class Conditions(NamedTuple):
     autocast: float = 0  # 1 halves the time on a CPU, but hides what rounding a read costs.
 
 
-def in_16_bits(values: Tensor) -> Tensor:
-    return values.bfloat16().float()
-
-
-def in_8_bits(rows: Tensor, *, at_random: bool = True) -> Tensor:
-    """With a scale for each row."""
-    scales = (rows.abs().amax(1, keepdim=True) / 127).clamp_min(1e-30)
-    return (rows / scales + (torch.rand_like(rows) if at_random else 0.5)).floor() * scales
-
-
-class Rounding(NamedTuple):
-    tower: Callable[[Tensor], Tensor]
-    row_sum: Callable[[Tensor], Tensor]
-    row_read: Callable[[Tensor], Tensor]
-
-
-_FRESH_CLOCKS = 32  # In which the adapter fetches no rows early.
-_ROUNDINGS = {
-    "32": Rounding(Tensor.float, Tensor.float, Tensor.float),
-    "16": Rounding(in_16_bits, in_16_bits, in_16_bits),
-    "auto": Rounding(in_16_bits, in_8_bits, in_16_bits),
-    "8": Rounding(in_16_bits, in_8_bits, partial(in_8_bits, at_random=False)),
-}
+def hot_rows(race: Race, sample: Batch) -> Tensor:
+    layout = Layout(race.model)
+    ids = sample[1] + layout.offsets.to(sample[1].device)
+    return ids.flatten().bincount(minlength=layout.rows) >= _HOT_SHARE * len(ids)
 
 
 class Fleet:
@@ -80,62 +65,61 @@ class Fleet:
     def __init__(self, race: Race, conditions: Conditions, device: str) -> None:
         layout = Layout(race.model)
         self._precision = torch.autocast(device, torch.bfloat16, bool(conditions.autocast))
-        self._tower, self._rounding = make_tower(race).to(device), _ROUNDINGS[race.bits or "auto"]
+        self._race, self._tower = race, make_tower(race).to(device)
         self._rows, self._offsets = layout.rows, layout.offsets.to(device)
 
-    def _loss(self, weights: Tensor, rows: Tensor, batch: Batch) -> Tensor:
+    def _logits(self, weights: Tensor, rows: Tensor, batch: Batch) -> Tensor:
         vector_to_parameters(weights.to(rows.device), self._tower.parameters())
         with self._precision:
-            logits = self._tower(batch[0], rows)
-        return log_loss(logits.float(), batch[2], reduction="sum")
+            return self._tower(batch[0], rows).float()
 
     @torch.no_grad()
     def score(self, model: Model, batch: Batch) -> float:
-        rows = model[1][batch[1] + self._offsets]
-        return self._loss(model[0], rows, batch).nan_to_num(math.inf).item() / len(rows)
+        logits = self._logits(model[0], model[1][batch[1] + self._offsets], batch)
+        return log_loss(logits, batch[2]).nan_to_num(math.inf).item()
 
-    def push(self, model: Model, batch: Batch, summed: int) -> Push:
+    def push(self, model: Model, batch: Batch, summed: int, links: Links) -> Push:
         """The gradients of the summed loss. Rows have one for each `summed` examples."""
         senders = torch.arange(len(batch[1]), device=batch[1].device) // summed
         keys = batch[1] + self._offsets + senders[:, None] * self._rows
         distinct, places = keys.unique(return_inverse=True)
         ids = distinct % self._rows
-        rows = self._rounding.row_read(model[1][ids]).requires_grad_()
-        loss = self._loss(self._rounding.tower(model[0]), embedding(places, rows), batch)
+        rows = links.read_rows(ids, model[1][ids]).requires_grad_()
+        logits = self._logits(links.tower(model[0]), embedding(places, rows), batch)
+        loss = self._race.loss(logits, batch[2]) * len(logits)
         *of_tower, of_rows = torch.autograd.grad(loss, [*self._tower.parameters(), rows])
-        return self._rounding.tower(parameters_to_vector(of_tower)).cpu(), ids, of_rows
+        of_tower = links.pushed_tower(parameters_to_vector(of_tower))
+        return of_tower.cpu(), ids, links.pushed_rows(ids, of_rows)
 
 
 class OldReads:
-    """The rows as workers read them: the hot ones fresh, and the others some clocks old."""
+    """The rows as workers read them. Each change waits for some clocks, which may differ by row."""
 
-    def __init__(self, weights: Tensor, age: float, sample: Tensor) -> None:
-        self.weights, self._age, self._clock = weights.clone(), age, 0
-        self._hot = sample.flatten().bincount(minlength=len(weights)) >= _HOT_SHARE * len(sample)
-        self._unread: deque[tuple[Tensor, Tensor]] = deque()
+    def __init__(self, weights: Tensor) -> None:
+        self.weights = weights.clone()
+        self._unread: list[tuple[int, Tensor, Tensor]] = []
 
-    def follow(self, ids: Tensor, values: Tensor) -> None:
-        self._clock += 1
-        fresh = self._hot[ids] | (self._clock <= _FRESH_CLOCKS)
-        self.weights[ids[fresh]] = values[fresh]
-        self._unread.append((ids[~fresh], values[~fresh]))
-        if len(self._unread) > self._age:
-            ids, values = self._unread.popleft()
-            self.weights[ids] = values
+    def follow(self, due: int, ids: Tensor, values: Tensor) -> None:
+        self._unread.append((due, ids, values))
+
+    def advance(self, clock: int) -> None:
+        for due, ids, values in self._unread:
+            if due <= clock:
+                self.weights[ids] = values
+        self._unread = [it for it in self._unread if it[0] > clock]
 
 
 def parts_of(batch: Batch, sizes: int | list[int]) -> Iterator[Batch]:
     return zip(*(it.split(sizes) for it in batch), strict=True)
 
 
-def delta_of(race: Race, pushes: list[Push]) -> Push:
-    """Each host's sum is rounded, and then the sum of those."""
-    rounding = _ROUNDINGS[race.bits or "auto"]
+def delta_of(pushes: list[Push], links: Links) -> Push:
+    """The sum of the hosts' sums, which is rounded again."""
     of_towers, all_ids, all_rows = zip(*pushes, strict=True)
     ids, places = torch.cat(all_ids).unique(return_inverse=True)
-    of_rows = all_rows[0].new_zeros(len(ids), race.width)
-    of_rows.index_add_(0, places, rounding.row_sum(torch.cat(all_rows)))
-    return rounding.tower(sum(of_towers)), ids, rounding.row_sum(of_rows)
+    of_rows = all_rows[0].new_zeros(len(ids), all_rows[0].shape[1])
+    of_rows.index_add_(0, places, torch.cat(all_rows))
+    return links.tower(sum(of_towers)), ids, links.pushed_rows(ids, of_rows)
 
 
 def rows_of(race: Race, examples: int, device: str) -> Rows:
@@ -160,21 +144,21 @@ def with_lead(race: Race, age: float) -> Race:
 
 def paceline(race: Race, conditions: Conditions, device: str) -> Iterator[Model]:
     fleet, rows = Fleet(race, conditions, device), rows_of(race, race.clock_examples, device)
-    sample = next(clocks_of(race, conditions.repeats, device))[1] + Layout(race.model).offsets.to(
-        device
-    )
-    reads, clip = OldReads(rows.weights, conditions.age, sample), RunningClip(race)
+    hot = hot_rows(race, next(clocks_of(race, conditions.repeats, device)))
+    links, reads, clip = Links(race, hot), OldReads(rows.weights), RunningClip(race)
     parameters = list(make_tower(race).requires_grad_(False).parameters())
     optimizer = with_lead(race, conditions.late).tower_optimizer(parameters)
     sizes = [it.numel() for it in parameters]
     on_time, late = max(1, round((1 - conditions.late) * race.workers)) * race.batch, []
     parts = [it for it in (on_time, race.clock_examples - on_time) if it]
     for clock, batch in enumerate(clocks_of(race, conditions.repeats, device)):
+        links.fetches_early = clock >= FRESH_CLOCKS and conditions.age > 0
         model = parameters_to_vector(parameters), reads.weights
         fresh, *rest = (
-            fleet.push(model, it, _HOST_WORKERS * race.batch) for it in parts_of(batch, parts)
+            fleet.push(model, it, _HOST_WORKERS * race.batch, links)
+            for it in parts_of(batch, parts)
         )
-        (of_tower, ids, of_rows), late = delta_of(race, [fresh, *late]), rest
+        (of_tower, ids, of_rows), late = delta_of([fresh, *late], links), rest
         scale = clip.scale(torch.hypot(of_tower.norm(), of_rows.norm().cpu())) / race.clock_examples
         for weights, gradient in zip(parameters, (scale * of_tower).split(sizes), strict=True):
             weights.grad = gradient.view_as(weights)
@@ -182,7 +166,10 @@ def paceline(race: Race, conditions: Conditions, device: str) -> Iterator[Model]
         optimizer.param_groups[0]["lr"] = race.rate * factor * damping[0]
         optimizer.step()
         rows.step(race.row_rate * factor * damping[1], ids, scale * of_rows, ends_clock=True)
-        reads.follow(ids, rows.weights[ids])
+        age = int(conditions.age if links.fetches_early else min(conditions.age, _UNSAVED_WAVES))
+        for lag, some in ((0, ids[hot[ids]]), (age, ids[~hot[ids]])):
+            reads.follow(clock + lag, some, rows.weights[some])
+        reads.advance(clock)
         yield parameters_to_vector(parameters), rows.weights
 
 
@@ -192,6 +179,7 @@ def rpc(race: Race, conditions: Conditions, device: str) -> Iterator[Model]:
         rows_of(race, race.batch, device),
         Tower(race),
     )
+    links = Links(race, torch.ones(len(rows.weights), dtype=torch.bool, device=device))
     together, on_the_way = race.workers // _TURNS, deque[Push]()
     if race.workers % _TURNS or race.sums % together:
         raise ValueError(f"workers must make {_TURNS} equal groups, and sums some of those")
@@ -202,7 +190,8 @@ def rpc(race: Race, conditions: Conditions, device: str) -> Iterator[Model]:
                 pushes = tower.push(of_tower / race.batch, together)
                 rate = race.row_rate * race.rate_factor(pushes * race.batch)
                 rows.step(rate, ids, of_rows / race.batch, ends_clock=turn == 0)
-            on_the_way.append(fleet.push((tower.ahead.float(), rows.weights), part, race.batch))
+            model = tower.ahead.float(), rows.weights
+            on_the_way.append(fleet.push(model, part, race.batch, links))
         yield tower.weights, rows.weights
 
 
@@ -233,7 +222,7 @@ def imitate(options: argparse.Namespace, run: tuple[str, int, str]) -> Result:
     torch.backends.cuda.matmul.allow_tf32 = True
     (model, seed, entry), device = run, options.device
     system, *changes = entry.split(":")
-    texts = dict(it.split("=", 1) for it in ["bits=32", *options.all, *changes])
+    texts = dict(it.split("=", 1) for it in [*options.all, *changes])
     conditions = Conditions(
         **{it: float(texts.pop(it)) for it in Conditions._fields if it in texts}
     )
@@ -263,7 +252,7 @@ def summary(result: Result) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
-    add("entries", nargs="+", help="as for the race, but with bits=32 by default")
+    add("entries", nargs="+", help="as for the race")
     add("--models", nargs="+", default=["dcn"], choices=TOWERS)
     add("--seeds", nargs="+", default=[101], type=int)
     add("--all", nargs="+", default=[], metavar="FIELD=VALUE", help="for every entry")
