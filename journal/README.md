@@ -9,6 +9,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A fair race](fair-race.md)
 - [The race with hundreds of workers, and with faults](race-at-size.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [Taking the exchange off the path](overlap.md)
+- [A loss that leaves out the batch's common pull](centered-loss.md)
 - [The fast lane](fast-lane.md)
 - [Early rows](early-rows.md), and [with no help from the script](rows-with-no-help.md)
 - [Questions at a script's start](questions-at-the-start.md)
