@@ -43,6 +43,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Steps of many ids, from Python](many-ids.md)
 - [From preview to push](preview-to-push.md)
 - [The adapter's CPU in a step, again](adapter-copies.md)
+- [Feeding a GPU, and what flat buffers can give a CPU](feeding-a-gpu.md)
 
 ## Rounds and the data path
 
