@@ -97,6 +97,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Constraints on the servers](constraints.md)
 - [Another optimizer for a trained table, and erasing ids](new-optimizers.md)
 - [Checkpoints, restores and running without a log](checkpoints.md)
+- [Resharding a running job](resharding.md)
 - [Rolling back, and dropping tables](rollback.md)
 - [Increments, and checkpoints that share rows](increments.md)
 - [Buckets](object-storage.md)
