@@ -42,6 +42,9 @@ So **2 bits are not a default.** `bits=2` is there for a job whose links are sti
 
 A real fleet of 24 workers then ran all the defaults together against `exact=True`, on five seeds: DCN +0.04 ± 0.15, MaskNet -0.12 ± 0.14, DIN -1.0 ± 2.4 and the DLRM +0.09 ± 0.98. At width 64 it was -0.23 ± 0.31.
 All those tables are whitened. **Pushes in 4 bits under plain Adagrad have no verdict from a fleet,** since its exact runs filled their disks. That default rests on the imitation and on MovieLens.
+Later, five real workers on one busy machine ran `bits=4` under Adagrad against `exact=True`, for 200 clocks on seeds 41 to 45. That was before hot rows were picked by their counts.
+DCN at width 16 passed the gate, with +0.07 ± 0.06 and 21 bursts against 37. **The DLRM at width 64 failed it,** with +0.08 ± 0.63 and 60 bursts against 50.
+A clock there has 5,120 examples, so most of those bursts are probably the labels' noise, and the interval is four times the gate. So wide rows still have no verdict that can be trusted.
 No other optimizer was measured in 4 bits, so `auto` pushes their rows in 8.
 
 ## The rows' encoding
