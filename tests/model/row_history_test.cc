@@ -230,6 +230,20 @@ TEST_P(Changes, AreRefusedForAVersionThatIsGivenUpIfItsTableIsNoLongerTheSame) {
 INSTANTIATE_TEST_SUITE_P(, Changes, testing::Values("plain", "expiring", "bounded", "packed"),
                          [](const auto& info) { return info.param; });
 
+TEST(RowHistory, KeepsEveryRemovalSinceItsOldestMark) {
+  constexpr uint64_t kVersions = 20;
+  constexpr uint64_t kRemovals = 1000;
+  RowMap rows(1);
+  RowHistory history(rows);
+  for (uint64_t version = 0; version < kVersions; ++version) {
+    history.Add(version, kOrigin, {});
+    for (uint64_t i = 0; i < kRemovals; ++i) history.NoteRemoval(version * kRemovals + i);
+  }
+  const uint64_t oldest = history.marks().at(0).version;
+  EXPECT_GT(oldest, 0);
+  EXPECT_EQ(history.removed().size(), (kVersions - oldest) * kRemovals);
+}
+
 // Row N is written, and row 1000 + N removed, just after version N.
 TEST(RowHistory, KeepsItsMarksApartLongAfterItsChaptersHaveRunOut) {
   RowMap rows(1);
