@@ -60,13 +60,15 @@ The active coordinator says when etcd or a shard has had a bare majority for 2.5
 
 ## What it costs
 
-`paceline bench lost-machines` loses three machines a minute apart, each with the active coordinator or etcd's leader if it can. It has 24 workers, TLS and default settings, and ran on a shared machine with a load average of about 50.
+`paceline bench lost-machines` loses three machines a minute apart, each with the active coordinator or etcd's leader if it can. It has 24 workers, TLS and default settings, and ran on a shared machine with a load average of 50 to 140.
 
 | run | longest gap after each loss | dead workers | violations |
 |---|---|---|---|
 | 1 | 1.21, 1.12 and 0.52 s | 0 | 0 |
+| 2 | 1.32, 1.15 and 0.95 s | 0 | 0 |
+| 3 | 1.29, 1.29 and 0.91 s | 0 | 0 |
 
-All roles were filled about 32 s after each loss, of which 30 s are `replace_timeout`.
+In the first run the replicas were replaced 33 to 34 s after each loss, of which 30 s are `replace_timeout`. It has not run on separate machines, or with large shards, whose copying would take longer.
 
 The simulator runs the real coordinator and the real rules of the hosts over a model of Raft, which now has a set of voters for each founding. It has no learner's catching up, and its surveys are taken at one instant, so the second addition above has no test.
 
