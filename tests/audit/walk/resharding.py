@@ -5,6 +5,7 @@ Its commands are killed at any point, and it abandons some moves, as it must if 
 
 import contextlib
 import random
+import shutil
 import subprocess
 import threading
 import time
@@ -42,6 +43,7 @@ class Resharder(threading.Thread):
     def move(self, wanted):
         """Gives the number of shards that the last command has reported."""
         self.deadline = time.monotonic() + PATIENCE
+        self.delete_old_folders()
         listed = self.hosts.servers[: self.hosts.in_use]
         self.hosts.list_hosts("next.txt", listed)
         self.insist(wanted, "--prepare", "--hosts", "next.txt")
@@ -86,3 +88,12 @@ class Resharder(threading.Thread):
             text = Path("host/job.toml").read_text()
             Path("job.tmp").write_text(text.replace("/run/rig/data", f"/run/rig/disk-{host}"))
             Path("job.tmp").rename(f"host-{host}/job.toml")
+
+    def delete_old_folders(self):
+        """Of servers that the job file no longer has, and that have stopped."""
+        known = {*Path("job/job.toml").read_text().split('"'), *sh("ps -ewwo args").split()}
+        for host in list(self.hosts.servers):
+            with contextlib.suppress(OSError):
+                for folder in Path(f"disk-{host}").iterdir():
+                    if folder.name.startswith(("shard", "spare")) and folder.name not in known:
+                        shutil.rmtree(folder)
