@@ -16,6 +16,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Questions at a script's start](questions-at-the-start.md)
 - [Rounding what crosses a link](rounding.md)
 - [Narrow rows](narrow-rows.md)
+- [Hot rows, and the clock of a full-size host](hot-rows.md)
 - [A step in two parts, each sent once](steps-in-two-parts.md)
 - [One sum from a host in each wave](one-sum-a-wave.md)
 - [A short exchange](short-exchange.md)

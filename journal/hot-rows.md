@@ -13,14 +13,14 @@ KB or MB of messages for each wave, counted as they were sent. The counts need n
 
 | | `miniature`, a host, KB: before | now | 67469cb1 | Full-size host, MB: before | now | 67469cb1 |
 |---|---|---|---|---|---|---|
-| Up: **hint** | 886 | 337 | 463 | 19.8 | @HINT | 12.5 |
-| The rest of the sum | 1,535 | 1,725 | 3,231 | 37.2 | @REST | 78.3 |
-| Keys of reads | 343 | 349 | 384 | 6.9 | @KEYS | 10.0 |
-| Down: **preview** | 773 | 345 | 582 | 21.0 | @PREVIEW | 21.4 |
-| Rows. About a tenth are **fetched again** | 1,866 | 1,785 | 3,197 | 43.0 | @ROWS | 82.3 |
-| Between servers: both copies of the deltas, for each host | 1,659 | 1,658 | 2,998 | 95 | 95 | 191 |
+| Up: **hint** | 886 | 337 | 463 | 19.8 | 7.6 | 12.5 |
+| The rest of the sum | 1,535 | 1,725 | 3,231 | 37.2 | 42.0 | 78.3 |
+| Keys of reads | 343 | 349 | 384 | 6.9 | 7.9 | 10.0 |
+| Down: **preview** | 773 | 345 | 582 | 21.0 | 8.6 | 21.4 |
+| Rows, some of them **fetched again** | 1,866 | 1,785 | 3,197 | 43.0 | 46.2 | 82.3 |
+| Between servers: both copies of the deltas, for each host | 1,659 | 1,658 | 2,998 | 95 | 92 | 191 |
 
-Beats, views and receipts are under 2%. The stand-in's deltas are six times a real host's share, since it has no other host to sum with. That punishes 67469cb1 most, which had 28% there, in a run of 12 s after 12.
+`miniature`'s "now" had an earlier form of the budget below. Beats, views and receipts are under 2%. The stand-in's deltas are about seven times a real host's share, since it has no other host to sum with. That punishes 67469cb1 most, which had 28% there, in a run of 12 s after 12.
 So the stand-in does not show 67469cb1's lead. Its own first run at full size had saved 699 steps a second from 10 to 24 s, and reached 1,126 over five minutes. The 670 came from 42 s with faults, and 24 moves of primaries by a rule that has since gone.
 
 A host sends 1.1 million distinct rows of 40 bytes, so its link needs 380 ms a clock, and allows a goodput of 85% or so. The plan's 45 MB assumed 2 bits, [which cost loss](narrow-rows.md).
@@ -42,10 +42,10 @@ Each figure is the change in final loss against one in 3,000, in %. The DLRM's s
 
 We first chose 500, and took 1,000 after seeing the DLRM's +0.13% on the seeds that were to judge it. So 1,000 is a second choice on those seeds.
 
-Rows between 1,000 and 3,000 are given up only where that buys time: if they are rounded, and the hot rows outweigh both the towers and 256 KB. The race's models never are. A step gives up a third of its rows at most, the coolest first.
+Rows between 1,000 and 3,000 are given up only where that buys time: if they are rounded, and the hot rows outweigh both the towers and 256 KB. By our count the race's models never do. A step gives up a third of its rows at most, the coolest first.
 67469cb1's plain quarter had [left a table of equally warm rows most of a wave behind](true-previews.md). A third keeps such a table's cold share under the half at which [its rate is damped](age-of-previewed-rows.md).
 
-@RACES
+**No real race has run with the new counts.** The imitation knows each row's true rate, so it judges the threshold, and not the noise of a worker's guess.
 
 ## What else held the host back
 
@@ -57,7 +57,43 @@ Rows between 1,000 and 3,000 are given up only where that buys time: if they are
 | A push copied each row twice, to its shard and then to its part | Once |
 | Rows that a worker's own commit had changed came again in 8 bits | In 4, like those that they replace |
 
-@GAINS
+## What it gains
+
+Goodput in %, on a quiet machine of 32 cores. The stand-in's "before" is from a Xeon, on which its workers had more than 8 cores. The last column has other work of this release too, and twice the stand-in's servers.
+
+| | before | The counts, the budget, one copy and 4 bits | With the other three mends | Goal |
+|---|---|---|---|---|
+| `miniature` | 59 to 65 | 75.7 | 79.3, 78.7, 78.0, 76.2, 78.7, 77.1 | 65 |
+| `scale-model` | 94, 96 | | 97.4, 96.0, 95.2, 96.9, 94.5, 94.7 | 92 |
+| The full-size host | 35 | 37.2 | **50.7** | 65 |
+| `many-ids` | 65 to 67 | 57.4, with a stall of a second | **65.1, 70.4** | 80 |
+| `tallowmere-small` | 78 to 80 | 58.1, 70.6, both traced | **77.7, 78.0, 77.9** | 85 |
+
+The mends were not timed one by one. The six seeds of the first two ran two or four loads at a time, and none gave up a worker or a primary, or broke a promise. The host took 4.6 to 4.8 GB.
+
+## What stands in the way
+
+Medians, in ms after the release, of one traced run each.
+
+| | `miniature` | The full-size host | `many-ids` | `tallowmere-small` |
+|---|---|---|---|---|
+| A worker begins its push | -26 | -43 | -40 | -51 |
+| A primary has enough hints | 24 | 90 | 21 | About 50 |
+| The worker has the preview | 48 | 184 | 59 | 76 |
+| It has its early rows | -22 | 260 | 3 | -49 |
+| It computes | 51 | 300 | 86 | 83 |
+| The rest of the sum is staged | 208 | 499 | | 111 |
+| It has committed | 347 | 592 | 231 | 176 |
+| A wave, of which 333 is compute | 421 | 698 | 464 | 475 |
+
+**The full-size host waits for its rows.** The next fetch is asked for only when the last has been read, so a wave is as long as that whole chain: about 100 ms to gather the workers and unite their keys, 500 to cross, and 100 to widen, pick and refresh.
+The crossing has the link half full. Three shards are asked at a time, and each one's keys queue behind the host's upload. With six at a time, one run had 55.2%. That was left out, since [more turns have overflowed real queues](durable-lane.md).
+With `bits=2` the rows come in time, and one run had 60.8%. The exchange is then what is left: 45 ms to push, 35 to sum, and 55 each way. A second batch ahead is the next thing to try.
+
+**`many-ids` is a chain of copies.** Its workers go alone on loopback, so a wave has 155 MB of hints and as much of previews, three quarters of it the tower. The push takes 30 ms, the making 26 and the read 23.
+In one host group, which `workers_per_host=8` asks for, a wave took 434 ms, and goodput was 69.1 and 74.8%. Making that the default for large towers was not done.
+
+**`tallowmere-small` is bound by the one machine's cores,** 17 of which are busy on average, and all between two computes. Its four sets of keys make every row hot. New keys in each step made it slower, 65% when traced, since more rows are fetched again.
 
 ## A step's CPU
 
@@ -81,7 +117,6 @@ ms for one full-size step, before these changes, from a profile on a Xeon. Copyi
 |---|---|
 | Half as many hot rows again | `miniature` had 74.6% for 75.7, and the stand-in 41 for 37 |
 | Sending the rest at once, and not after the preview | `miniature` had 70.6% |
-| Leaving a preview's rows out of the early fetch, so that they cross once | Not built. They are now 4% of a host's rows, and that fetch is off the path. One wrong guess would cost a round trip after the exchange |
+| Leaving a preview's rows out of the early fetch, so that they cross once | Not built. They are now about 7% of a host's rows, and that fetch is off the path. One wrong guess would cost a round trip after the exchange |
 | Workers that decode their rows straight from the shards' answers | Not built. It would save 300 MB and about 14 ms a step at width 64, but cost narrow rows four times their copy, on the path |
 | We blamed the rule that lets a fetch wait for the commit | Wrong: it already allows for a read that has waited |
-@TRIED
