@@ -106,6 +106,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A gate before serving](promotion.md)
 - [Starting rows that do not fit one step](loading-large-tables.md)
 - [Restarts of large replicas, and followers that cost nothing](quick-restarts.md)
+- [Large shards: restarts, increments, followers and rollbacks without row files](large-shards.md)
 
 ## The PyTorch adapter
 
