@@ -151,3 +151,10 @@ DCN, with the defaults, one run each. The two columns are different machines of 
 - We stopped the rival on the DLRM at 80 s, too early to show a speed-up of 5.
 - A race that was cut off took its last probe seconds late, and dated it back. That is mended. In the first runs it flattered only the last losses of those that were stopped.
 - A burn of 3 s does not find bad machines: one that lost 0.1% of its cores in it lost 65% in the race.
+
+## The fourth question
+
+Since the second table, waves go on without a late shard, hosts beat for their workers, fewer rows are hot, the adapter numbers its ids at once, and workers are judged more patiently. None of it has left one machine, nor has the nudge after a machine's own drops.
+**Does a pass still train every example once on separate machines with TLS, and is its clock shorter than at f688de81, at the same loss?**
+
+The full size costs 22 core-hours a minute, and we have 20 left. That buys 64 workers on 8 trainers, and 8 servers, for ten minutes.
