@@ -45,6 +45,7 @@ All those tables are whitened. **Pushes in 4 bits under plain Adagrad have no ve
 Later, five real workers on one busy machine ran `bits=4` under Adagrad against `exact=True`, for 200 clocks on seeds 41 to 45. That was before hot rows were picked by their counts.
 DCN at width 16 passed the gate, with +0.07 ± 0.06 and 21 bursts against 37. **The DLRM at width 64 failed it,** with +0.08 ± 0.63 and 60 bursts against 50.
 A clock there has 5,120 examples, so most of those bursts are probably the labels' noise, and the interval is four times the gate. So wide rows still have no verdict that can be trusted.
+What has not passed is no default, so `auto` now pushes in 8 bits under Adagrad too, as under every other optimizer.
 No other optimizer was measured in 4 bits, so `auto` pushes their rows in 8.
 
 ## The rows' encoding

@@ -39,10 +39,10 @@ Encoding ForTower(const pb::TableSpec& spec, Bits bits, Way way) {
 Bits Automatic(const pb::TableSpec& spec, Way way, bool has_previews) {
   if (!Learns(spec.optimizer())) return Bits::k32;
   if (spec.dim() == 0) return spec.size() >= kFewestFloatsWorthRounding ? Bits::k4 : Bits::k32;
-  // Only previews carry the hot rows apart, in 8 bits. An optimizer may enlarge the error of a
-  // push, as whitening does, and only Adagrad is known not to. See journal/narrow-rows.md.
-  const bool is_harmless = way == Way::kRead || spec.optimizer().kind() == pb::Optimizer::ADAGRAD;
-  return has_previews && is_harmless ? Bits::k4 : Bits::k8;
+  // Only previews carry the hot rows apart, in 8 bits. Pushes in 4 bits halve a cold row's bytes,
+  // so ask for them if links limit a job. They have not passed the gate of loss, since an optimizer
+  // may enlarge their error. See journal/narrow-rows.md.
+  return has_previews && way == Way::kRead ? Bits::k4 : Bits::k8;
 }
 
 Encoding Coarsest(const pb::TableSpec& spec, Bits bits, Way way) {
