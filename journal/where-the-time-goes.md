@@ -158,3 +158,44 @@ Since the second table, waves go on without a late shard, hosts beat for their w
 **Does a pass still train every example once on separate machines with TLS, and is its clock shorter than at f688de81, at the same loss?**
 
 The full size costs 22 core-hours a minute, and we have 20 left. That buys 64 workers on 8 trainers, and 8 servers, for ten minutes.
+
+## The third table
+
+**This is a twelfth of the full size.** DCN with the defaults and TLS, batches of 512 and the rates of the small race, on 8 trainers of 8 cores and 8 servers of 4. The new build is 263b0567. The two ran in turn.
+
+| seed | ms a clock: f688de81, new | seconds to the target | last loss | from the launch until all are ready, s |
+|---|---|---|---|---|
+| 71 | 145, 131 | 34.9, 33.0 | 0.4893 (stopped at 91% of the pass), 0.4873 | 17, 25 |
+| 72 | 195, 124 | 47.8, 31.2 | 0.4893 (stopped at 93%), 0.4887 | 19, 17 |
+| 73 | 127, 114 | 26.7, 27.1 | 0.4887, 0.4888 | 12, 16 |
+
+Seed 71 had a sixth more examples, and its limit of 50 s stopped the new run just as the last was saved. No example was trained twice, and no run had a burst.
+The clock is a tenth shorter, if we put the old build's 195 ms down to noisy machines. The target came 5% sooner in one of the other two seeds, and no sooner in the other. So the changes hold on real machines, and gain little at this size.
+
+| the new build, seed 73 | |
+|---|---|
+| **The pass, s** | **39.7** |
+| **The cores' limit, s:** 300 steps of 43 ms in the forward and backward pass, laggards doing a third as many | **13.3** |
+| The links' limit, s, at 200 MB/s | 4.0 |
+| The pass over the larger limit | 3.0 |
+| *When half of the workers, 90% and the last had...* | |
+| pushed their first step, s | 1.2, 1.3, 1.5 |
+| in a typical clock, a batch, ms | 1, 30, 88 |
+| read the rows and the tower | 63, 74, 153 |
+| computed | 110, 147, 258 |
+| handed the step over | 114, 153, 266 |
+| learnt that it was saved | 258, 265, 266 |
+| pushed their last step, s | 38.9, 39.1, 39.4 |
+| left the loop, s | 39.7, 39.8, 39.8 |
+| *A request, typical and slowest 1%, ms:* a read | 60, 161 |
+| From a push until it is saved | 141, 290 |
+| *A worker's time, %:* computing; other work of its thread | 34; 9 |
+| Waiting to read; within its compute; elsewhere | 45; 7; 5 |
+| Of a read's wait, ms: the quorum; the transfer | 25; 37 |
+| *A trainer's cores, %:* programs, kernel, stolen, idle | 45, 6, 6, 44 |
+| A server's | 17, 15, 10, 57 |
+| Sending, % of 200 MB/s: a trainer; a server | 6; 10 |
+| A server's disk is busy, % | 11 |
+| *The last tenth of a clock's steps, %:* a laggard's; waited to read or at the gate; began late; slow or lost core | 22; 6; 41; 31 |
+
+The same thing stands in the way as before. Even with 64 workers, a read waits for half of each clock while links are 90% idle. Computing beside that wait was [built and removed](overlap.md), since it costs up to 1% of the loss.
