@@ -82,7 +82,8 @@ void RequireRoomForBothLayouts(const Job& job, const pb::Status& status) {
   for (const ServerSpec& server : job.next_servers) {
     const auto host = hosts.find(HostOf(server.address));
     if (!server.shard || host == hosts.end() || host->second.capacity == 0) continue;
-    if ((host->second.bytes += share) <= host->second.capacity) continue;
+    host->second.bytes += share;
+    if (host->second.bytes <= host->second.capacity) continue;
     throw InvalidArgument(fmt::format(
         "{} has room for {} MB of tables, which is too little for its old shards and its new ones "
         "together. {}",

@@ -75,6 +75,20 @@ void Ledger::ApplyCommands(const pb::Manifest& manifest, RoundEffect& effect) {
   }
 }
 
+void Ledger::Evict(const pb::Command& command) {
+  const pb::WorkerRecord* worker = FindWorker(command.evict());
+  if (worker != nullptr)
+    NoteEviction(*state_.mutable_workers(workers_by_name_.at(command.evict())));
+  if (worker == nullptr || !HasPlace(*worker)) {
+    if (worker == nullptr || !IsSeated(*worker)) {
+      throw InvalidArgument(fmt::format("no live worker is named '{}'", command.evict()));
+    }
+    GiveUp(*state_.mutable_workers(workers_by_name_.at(command.evict())));
+    return NoteCommand(command, "death", "evicted " + command.evict());
+  }
+  return Expel(worker->member(), "evicted by " + command.author());
+}
+
 void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outcome,
                  RoundEffect& effect) {
   const auto note = std::bind_front(&Ledger::NoteCommand, this, std::cref(command));
@@ -96,19 +110,8 @@ void Ledger::Run(const pb::Command& command, size_t position, pb::Outcome& outco
       Refuse(SettingsError(command.configure()));
       state_.mutable_settings()->MergeFrom(command.configure());
       return note("settings", "set " + command.configure().ShortDebugString());
-    case pb::Command::kEvict: {
-      const pb::WorkerRecord* worker = FindWorker(command.evict());
-      if (worker != nullptr)
-        NoteEviction(*state_.mutable_workers(workers_by_name_.at(command.evict())));
-      if (worker == nullptr || !HasPlace(*worker)) {
-        if (worker == nullptr || !IsSeated(*worker)) {
-          throw InvalidArgument(fmt::format("no live worker is named '{}'", command.evict()));
-        }
-        GiveUp(*state_.mutable_workers(workers_by_name_.at(command.evict())));
-        return note("death", "evicted " + command.evict());
-      }
-      return Expel(worker->member(), "evicted by " + command.author());
-    }
+    case pb::Command::kEvict:
+      return Evict(command);
     case pb::Command::kJoinPass:
       if (command.join_pass().has_survey()) return TakeNews(command, outcome);
       return JoinPass(command.join_pass(), outcome);

@@ -172,6 +172,7 @@ class Ledger {
   // In commands.cc. Each action refuses before it changes anything.
   static void Refuse(const std::string& error);  // Throws InvalidArgument, unless it is empty.
   void ApplyCommands(const pb::Manifest& manifest, RoundEffect& effect);
+  void Evict(const pb::Command& command);
   void Run(const pb::Command& command, size_t position, pb::Outcome& outcome, RoundEffect& effect);
   bool ChangeTables(const pb::Command& command, pb::Outcome& outcome, RoundEffect& effect);
   void NoteCommand(const pb::Command& command, std::string_view kind, std::string_view what);
