@@ -40,3 +40,13 @@ The coordinator grants them whenever a commit takes over a 32nd of a lap, so it 
 
 So the quorum now tries. After 32 waves, if the workers' reads take over 40 ms and over half as long as a commit, it times 12 waves with previews and 12 without, and keeps the quicker way.
 It tries the other again after 128 waves, and ever more rarely while that loses. A fleet of 64 or more never tries: previews have always won there, and a trial would cost it over a second.
+
+**Only the simulator shows a gain, and the one measure on real processes was worse.** With 8 workers, 150,000 rows a step and 2 shards on one disk, on a quiet machine:
+
+| | goodput in three runs, % |
+|---|---|
+| Always previews, timed from 6 to 13 s | 24.8, 20.4, 19.9 |
+| With trials, timed from 17 to 24 s | 13.8, 16.3, 15.4 |
+
+The comparison is badly made. The later span has larger tables, and by our count of waves it holds part of the first trial, in which the benchmark still fetches rows early. We did not note which way won.
+It needs both runs over one long span, and the adapter's load that showed the fault. If the trial does not win there, it should go.

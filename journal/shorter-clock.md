@@ -15,7 +15,9 @@ Goodput in %, under `mode auto`, on a quiet machine of 32 cores. Each run measur
 
 **Only `scale-model` meets its goal.** It had shown 85 to 88% beside other loads, and does not alone. The first column's bench draws its keys outside the compute, and the others inside. Most of the gain is from previews and narrow rows.
 
-The exact loads ran in memory, for 3 s. `dense` went from 432 to 469 steps a second to 502 to 510, and `sparse` from 48 to 80 to 69 to 83. **`small` fell by 6%**, from 9,261 to 9,707 to 9,021 to 9,103. We did not look for the cause.
+The exact loads ran in memory, for 3 s. `dense` went from 432 to 469 steps a second to 502 to 510, and `sparse` from 48 to 80 to 69 to 83. **`small` fell by 6%**, from 9,261 to 9,707 to 9,021 to 9,103. We looked later, and found no single cause. In turn with c9e6305b it made 7,875, 9,168 and 10,063 steps a second against 8,046, 9,856 and 10,303, so 2 to 7% fewer.
+A step costs the replicas 4 to 6% more CPU, and the workers 1 to 4%. In a profile the largest rise was in the update of rows, which waits for memory, though its prefetch is still there. It is not mended.
+`quick` had 58.9, 58.6 and 59.4% in those runs, with [late shards](late-shards.md) and the other changes of that time.
 
 ## What each change gained
 

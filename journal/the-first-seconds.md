@@ -20,6 +20,8 @@ But a wider bound freed nobody until the slowest worker had reached its boundary
 - When `auto` moves the bound, the gate goes by each clock's own. All clocks before the boundary may begin already, so the old bound has nothing left to hold back. P3 and P4 are unchanged.
   An operator's change still waits for the minimum, since it may end lockstep.
 
+In the first 3 s of `crowd`, on a quiet machine, the two together raised goodput from 29.1, 33.5 and 35.4% to 33.4, 37.5 and 37.4%. Each pair ran side by side. We did not time them apart.
+
 ## The head of a loop
 
 A loop over a pass begins with 18 questions in a row, of which four write a record. They took 2.1 s with 800 workers and 1.0 with 400, so something serves the workers one at a time.
