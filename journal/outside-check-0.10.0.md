@@ -50,7 +50,59 @@ We made two mistakes.
 
 The walk does not see a clip that takes effect, which rows `max_rows` picks among the old ones, or the values of a rounded read. A large preview is checked only from below. It has no PyTorch.
 
-## As a user
+## Reshards, spare machines and large tables
+
+These came later, and the walk learned to draw them.
+
+| Promise | Check |
+|---|---|
+| A reshard keeps every saved step, and ends | A second operator moves the job among 1 to 6 shards all the while, by the manual's four steps. It kills its command at random, and abandons some moves. Every rule above holds throughout, but tables with `max_rows` may differ across a move |
+| A spare machine takes over all roles | A host goes for good. Within 70 s every node must be well or retired |
+| Increments and followers of a large table | One table begins with 60,000 rows, and each step adds to four. In every whole version, their count and a weighted sum must be those of its steps |
+
+| Seed | Commit | Besides | Saved steps | Faults | Rollbacks | Reshards | Hosts lost | Breaches |
+|---|---|---|---|---|---|---|---|---|
+| 22 | Before landing | Reshards | 1,917 | 27 | 2 | 6 | 0 | 0 |
+| 24 | Before landing | Spare machines | 5,815 | 4 | 0 | 0 | 2 | 1 |
+| 25 | Before landing | Reshards, lost disks and unsynced writes | 2,342 | 35 | 0 | 6 | 0 | 0 |
+| 31 | 263b0567 | Reshards, a clip | 3,239 | 30 | 3 | 9 | 0 | 0 |
+| 32 | 263b0567 | Faults in recovery | 3,483 | 48 | 1 | 0 | 0 | 0 |
+| 34 | 263b0567 | Reshards, spares, unsynced writes are lost | 1,845 | 44 | 0 | 7 | 0 | 0 |
+| 35 | a72d5a77 | Spare machines, faults in recovery | 5,098 | 39 | 3 | 0 | 3 | 0 |
+| 36 | 0daed440 | Reshards, larger tables, unsynced writes are lost | 2,748 | 46 | 7 | 12 | 0 | 0 |
+| 37 | a72d5a77 | Reshards, no faults | 5,144 | 0 | 0 | 9 | 0 | 0 |
+| 38 | 0daed440 | Reshards, dense faults | 2,375 | 46 | 1 | 9 | 0 | 0 |
+| 39 | 7ce30776 | Reshards and spare machines | 11,096 | 12 | 0 | 3 | 1 | 2 |
+| 40 | 7ce30776 | A clip, unsynced writes are lost | 4,444 | 31 | 3 | 0 | 0 | 0 |
+| 41 | 7ce30776 | Spare machines, old and damaged disks | 3,270 | 34 | 4 | 0 | 1 | 0 |
+| 42 | 7ce30776 | Reshards, spares, `window=12` | 4,900 | 43 | 5 | 11 | 0 | 0 |
+| 43 | 7ce30776 | Large towers, dense faults | 3,022 | 55 | 5 | 0 | 0 | 0 |
+| 44 | b2886a49 | Reshards, a clip, unsynced writes are lost | 1,973 | 44 | 2 | 9 | 0 | 0 |
+| 45 | b2886a49 | Faults in recovery | 2,186 | 42 | 4 | 0 | 0 | 0 |
+| All | | | 64,897 | 580 | 40 | 81 | 7 | 3 |
+
+Faults are those that were drawn, and include losses of a disk or host that the job could not spare, which are then left out. The judge finds all 42 forged errors in the record of seed 25.
+In seed 37, no step was dropped but those that a worker had left open. No run lost a step or gave a wrong answer. The breaches were these:
+
+- **Seed 24.** A spare machine that had taken over was lost in turn, and replaced from another zone. It was never retired, so the next power cut stopped the job until it came back. a72d5a77 mended that, and seeds 35 and 41 ran after it.
+- **Seed 39.** A reshard leaves spare machines with no servers, so a lost host's replicas crowd onto the others, and it is never retired. That is [open](../docs/known-issues.md). The other breach is the walk's own: it then lists two hosts of one zone,
+  which is rightly refused. So the walk cannot yet mix reshards with lost hosts.
+
+The walk had four more faults of its own, in runs that are not listed. In seed 21 the operator erased the large table's counted rows, and the judge saw it. Seed 23 passed, but lost no host.
+Seed 33 waited for ever for a lost host's new servers, where an operator would abandon the move. Seed 36 was begun three times in vain: twice a paused host's nodes outlived its power cut, and once old servers' folders filled the disks.
+
+Other trials, as a user:
+
+| Trial | Result |
+|---|---|
+| 66 increments of eight large tables, through kills, rollbacks, drops, erasures, changed options and reshards | Each gave the full export's bits, and exactly the keys that had gone. After a reshard that evicted rows, a follower stayed at the version before it until the next push. That is mended |
+| A follower of two shards that were 95% full | None of 41 versions was mixed. We could not tell whether a pin was given up |
+| Nine checkpoints with a replica killed, and five restores into 12 shards that were killed | Each was one whole version |
+| Workers frozen for 0.8, 3 and 12 s, in four modes and in host groups | Others were held for 10.1 s at most in lockstep, and 1.0 s under a bound. All sums were exact |
+| `exclude` and `filters`, with odd paths and in S3 | An excluded day came back if it had moved, a pattern under `--unseen` excluded nothing, and a window trained an earlier loop's files. The first is mended, and the others are refused |
+| `transform` in PyTorch, with a kill, a failover and a rollback | No row was missed. Each short loop forked amid its first step, which cost 13 deaths against 1. It now forks before the step, but a run on a busier machine still had 10 |
+
+## The adapter and the options, as a user
 
 | Trial | Result |
 |---|---|
