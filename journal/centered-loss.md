@@ -54,3 +54,8 @@ So it gains little while a clock is noisy, and more the larger the clock is.
 
 The adapter could find the loss in autograd's graph, and do this unasked. But a worker can only take out its own batch's mean, and not the fleet's. If a batch is all from one site or hour, it damps what those have in common.
 If positives and negatives come in separate calls, it takes out nearly all of the signal. A test of the batches would be a guess, so the script says it, by calling `pt.centered_log_loss`.
+
+## Why it was removed
+
+A tester gave it clicks as rare as real ones, 0.15%, and a bias that starts at 0. After 150 steps of SGD it predicted 24 times too many clicks, against the plain loss's 1.7, and its loss was 0.0407 against 0.0113. Under Adam it was 3% worse.
+Nothing told the user. The race's logs, where clicks are common, could not show that. Since the rival gains as much from it as we do, it went. The code is in 748bb5f4.

@@ -114,7 +114,7 @@ def train(rank: int, site: Site, race: Race) -> None:
             for group in each.param_groups:
                 group["lr"] = rate * race.factor_at_clock(clock)
             each.zero_grad()  # TorchRec takes up its new rate here, and steps inside backward().
-        race.loss(tower(counts, rows(ids)), clicks).backward()
+        log_loss(tower(counts, rows(ids)), clicks).backward()
         gradients = [it.grad for it in tower.parameters()]
         torch._foreach_mul_(gradients, clip.scale(nn.utils.get_total_norm(gradients)))
         step_with_raw_share(optimizer, race)

@@ -1,7 +1,6 @@
 """Trains PyTorch models on a Paceline job. It needs the `torch` extra."""
 
 from paceline.torch import old_pickles
-from paceline.torch.centered import centered_log_loss
 from paceline.torch.loop.optimizer import Optimizer
 from paceline.torch.loop.torchrec import optimizers_in_backward
 from paceline.torch.serving.exports import load
@@ -26,7 +25,6 @@ __all__ = [
     "Scorer",
     "Shampoo",
     "attach",
-    "centered_log_loss",
     "convert",
     "follow",
     "load",
