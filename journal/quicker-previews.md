@@ -38,7 +38,7 @@ The simulator shows both cases. With 800 workers on 64 shards, fresh examples th
 With 8 workers, steps of 15 MB and all on one machine, [previews and early rows were slower than exact reads](many-ids.md#distinct-rows-in-the-new-adapter): 19 to 23% goodput against 26%. The servers' commits bind there, and previews only add work.
 The coordinator grants them whenever a commit takes over a 32nd of a lap, so it does not see this. We had blamed the gate, but in a trace it was the making: a preview of 10 MB a shard took as long as the commit.
 
-So the quorum now tries. After 32 waves, if the workers' reads take over 40 ms and over half as long as a commit, it times 12 waves with previews and 12 without, and keeps the quicker way.
+So we had the quorum try. After 32 waves, if the workers' reads take over 40 ms and over half as long as a commit, it times 12 waves with previews and 12 without, and keeps the quicker way.
 It tries the other again after 128 waves, and ever more rarely while that loses. A fleet of 64 or more never tries: previews have always won there, and a trial would cost it over a second.
 
 **Only the simulator shows a gain, and the one measure on real processes was worse.** With 8 workers, 150,000 rows a step and 2 shards on one disk, on a quiet machine:
@@ -49,4 +49,4 @@ It tries the other again after 128 waves, and ever more rarely while that loses.
 | With trials, timed from 17 to 24 s | 13.8, 16.3, 15.4 |
 
 The comparison is badly made. The later span has larger tables, and by our count of waves it holds part of the first trial, in which the benchmark still fetches rows early. We did not note which way won.
-It needs both runs over one long span, and the adapter's load that showed the fault. If the trial does not win there, it should go.
+It needs both runs over one long span, and the adapter's load that showed the fault. A default must show its gain, so the trial was removed. Its code is in 40cdf665.

@@ -114,27 +114,6 @@ TEST_F(LateShards, APreviewFromBeyondTheBoundDoesNotStandIn) {
   Observe();
 }
 
-TEST_F(LateShards, PreviewsThatAreSlowerThanCommitsEndUntilTheyAreQuickAgain) {
-  plan_.shards = 2;
-  plan_.habits.times_previews = true;
-  lateness_ = kStep * 3 / 4;
-  StartWithLatePrimaries(2);
-  const Tally at_first = InNextWaves();
-  EXPECT_GT(at_first.previews, at_first.steps * 3 / 4);
-  InNextWaves();
-  const Tally later = InNextWaves();
-  EXPECT_EQ(later.previews, 0);
-  EXPECT_GT(later.steps, at_first.steps * 11 / 10);
-
-  late_ = 0;
-  for (size_t slot = 0; slot < plan_.replicas; ++slot)
-    job_->replica(0, slot).set_slowness(Lane::kLog, kStep / 2);
-  for (int i = 0; i < 5; ++i) InNextWaves();
-  const Tally at_last = InNextWaves();
-  EXPECT_GT(at_last.previews, at_last.steps * 3 / 4);
-  Observe();
-}
-
 TEST_F(LateShards, AHostAsksForThePreviewInThePacketOfItsHint) {
   StartWithLatePrimaries(0);
   Duration asked_at{};
