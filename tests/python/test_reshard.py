@@ -12,7 +12,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from conftest import Cluster
+from clusters import Cluster
 
 import paceline
 
