@@ -2,6 +2,8 @@
 
 One file for each design decision: the problem, the options with their numbers, and what failed. An entry tells what was known at its time. [The manual](../README.md#the-manual) describes today.
 
+Where an entry speaks of a tester, a second reader or a review, that was a model which had not written the code in question.
+
 [bugs/](bugs) has one file for each bug of 0.3.0 and since, under the name of its test.
 
 ## The main job

@@ -1,6 +1,6 @@
 # Feeding a GPU, and what flat buffers can give a CPU
 
-**No GPU has run any of this.** We asked for one six times, and none was free. Figures are CPU times of the script's thread on a busy Xeon, unless they say otherwise.
+**No GPU has run any of this.** None was at hand. Figures are CPU times of the script's thread on a busy Xeon, unless they say otherwise.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Buckets
 
-A team that tried Paceline on its own pipeline named this first: its data and backups live in S3, and every URL was refused.
+A trial of Paceline on a made-up team's daily pipeline met this first: such data and backups live in S3, and every URL was refused.
 
 ## One interface
 

@@ -11,4 +11,4 @@ So the transform runs on those cuts, and a result is found again by the places o
 - The processes were forked within the first step of each loop. With PyTorch loaded that took up to 1.5 s, and a tester's workers were declared dead 13 times in a run of short loops. They are now forked before the step begins.
 - Forked processes would all draw the same random numbers, so each seeds NumPy and PyTorch afresh.
 
-`benchmarks/transforms.py` has the measurement, and [performance](../docs/performance.md) its figures.
+`benchmarks/transforms.py` makes the measurement.

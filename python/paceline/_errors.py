@@ -38,7 +38,10 @@ class Replaced(Error):
 
 
 class Stopped(Error):
-    """A worker has stopped the job, so begin() has no step to give. Loops just end."""
+    """A worker has stopped the job, so begin() has no step to give.
+
+    Loops just end, but an epoch of paceline.torch that a stop has cut short raises this too.
+    """
 
     __module__ = "paceline"
 

@@ -3,7 +3,7 @@ lockstep takes, once one step in twenty is slow.
 
 preview=False is the default above 64 workers. With --control the mode is lockstep.
 Kind: broken promise
-Needs: plain use (a high rate, and the brief's 5% of laggards)
+Needs: plain use (a high rate, and 5% of laggards)
 Promise: docs/modes.md, first lines: `paceline mode` switches a running job, "and the learning rate
   needs no change".
 Cause: src/core/model/age_damping.h: AgeDamping leaves ages up to 2 undamped in a mature table, and
