@@ -265,7 +265,6 @@ class Claim:
 
     def __init__(self, records: Records, name: str) -> None:
         self._records, self.record = records, f"claim {name}"
-        self.is_inherited = False  # From a holder whose last requests may yet arrive.
 
     def take(self, overdue: int | None = None) -> bool:
         """False if another worker holds it, unless that is the `overdue` session."""
@@ -276,7 +275,6 @@ class Claim:
             nonlocal is_taken
             holder = records.get(self.record)
             is_taken = holder in (None, session, overdue) or not records.is_connected(holder)
-            self.is_inherited |= is_taken and holder not in (None, session)
             return records.atoms(self.record, session) if is_taken and holder != session else []
 
         records.change([self.record], plan)

@@ -37,6 +37,10 @@ from paceline.torch.model.layout import Layout
 from paceline.torch.model.mirror import Mirror
 
 
+def crash(*_):
+    raise Crash
+
+
 def loaded(first):
     model = pt.convert(Tally())
     model.load_state_dict(Tally(first).state_dict())
@@ -134,9 +138,6 @@ def test_a_verdict_before_any_step_was_on_the_weights_that_a_restart_trains(job)
 
 
 def test_a_start_that_was_cut_off_leaves_none_of_its_values(job, monkeypatch):
-    def crash(_):
-        raise Crash
-
     with monkeypatch.context() as patch:
         patch.setattr(Layout, "describing_atoms", crash)
         with pytest.raises(Crash), paceline.connect(job) as worker:
@@ -156,16 +157,37 @@ def roll_back_before(patch, owner, method, checkpoint, job):
     patch.setattr(owner, method, rolling_back)
 
 
-@pytest.mark.parametrize("grows", [False, True])
-@pytest.mark.parametrize("its_rate", [1.0, 0.25])
-def test_tables_that_a_dead_worker_declares_late_keep_none_of_its_values(
-    job, monkeypatch, its_rate, grows
-):
-    def made(first):
-        return nn.ModuleDict({"old": nn.Linear(1, 1), "new": Tally(first)})
+def old_model():
+    return nn.ModuleDict({"old": nn.Linear(1, 1)})
 
+
+def new_model(first):
+    return nn.ModuleDict({"old": nn.Linear(1, 1), "new": Tally(first)})
+
+
+def new_values(model):
+    return {*model["new"].mark.tolist(), *model["new"].rows(torch.arange(ROWS)).ravel().tolist()}
+
+
+# Between the first worker and the last: where each one fails, and whether the tables come by then.
+BETWEEN = {
+    "nobody": [],
+    "an heir fails": [(Declarer, "_declare", False)],
+    "an heir fails once they have come": [(Layout, "atoms_of", True)],
+    "an heir without them succeeds": [None],
+}
+
+
+@pytest.mark.parametrize("grows", [False, True])
+@pytest.mark.parametrize(
+    ("its_rate", "releases", "between"),
+    [(0.25, False, "nobody"), (1.0, True, "nobody"), *((1.0, False, it) for it in BETWEEN)],
+)
+def test_tables_that_a_dead_worker_declares_late_keep_none_of_its_values(
+    job, monkeypatch, its_rate, releases, between, grows
+):
     if grows:
-        with launch(job, nn.ModuleDict({"old": nn.Linear(1, 1)})):
+        with launch(job, old_model()):
             pass
     declare, late = Declarer._declare, []
 
@@ -180,14 +202,57 @@ def test_tables_that_a_dead_worker_declares_late_keep_none_of_its_values(
 
     with monkeypatch.context() as patch:
         patch.setattr(Declarer, "_declare", get_stuck)
-        patch.setattr(Claim, "release", lambda _: None)
+        if not releases:
+            patch.setattr(Claim, "release", lambda _: None)
         with pytest.raises(Crash), paceline.connect(job) as worker:
-            wrap(worker, made(7), its_rate, strict=False)
-    monkeypatch.setattr(Declarer, "_declare", be_overtaken)
-    with paceline.connect(job) as courier, launch(job, made(1), strict=False) as (model, _):
-        assert not late
-        assert model["new"].mark.tolist() == [1] * 4
-        assert model["new"].rows(torch.arange(ROWS)).ravel().tolist() == [1] * ROWS
+            wrap(worker, new_model(7), its_rate, strict=False)
+    with paceline.connect(job) as courier:
+        for failure in BETWEEN[between]:
+            if failure is None:
+                with launch(job, old_model()):
+                    continue
+            with monkeypatch.context() as patch:
+                if failure[2]:
+                    patch.setattr(Declarer, "_declare", be_overtaken)
+                patch.setattr(*failure[:2], crash)
+                with pytest.raises(Crash), paceline.connect(job) as worker:
+                    wrap(worker, new_model(3), strict=False)
+        monkeypatch.setattr(Declarer, "_declare", be_overtaken)
+        with launch(job, new_model(1), strict=False) as (model, _):
+            assert not late
+            assert new_values(model) == {1}
+
+
+@pytest.mark.parametrize("loads", [False, True])
+def test_a_growth_that_was_cut_off_leaves_none_of_its_values(job, monkeypatch, loads):
+    def made(first):
+        model = pt.convert(new_model(first))
+        if loads:
+            model["new"].load_state_dict(Tally(first).state_dict())
+        return model
+
+    with launch(job, old_model()):
+        pass
+    with monkeypatch.context() as patch:
+        patch.setattr(Layout, "growing_atoms", crash)
+        with pytest.raises(Crash), paceline.connect(job) as worker:
+            wrap(worker, made(7), strict=False)
+    with launch(job, made(1), strict=False) as (model, _):
+        assert new_values(model) == {1}
+
+
+def test_a_table_that_has_been_described_is_never_filled_again(job, monkeypatch):
+    with launch(job, new_model(1)):
+        pass
+    paceline.drop_table("new.mark", job)
+    with monkeypatch.context() as patch:  # Workers that are running may train it from here on.
+        patch.setattr(Layout, "growing_atoms", crash)
+        with pytest.raises(Crash), paceline.connect(job) as worker:
+            wrap(worker, new_model(7))
+    grown = new_model(2)
+    grown["newer"] = nn.Linear(1, 1)
+    with launch(job, grown, strict=False) as (model, _):
+        assert model["new"].mark.tolist() == [7] * 4
 
 
 def test_a_rollback_within_the_start_is_named(worker, tmp_path, monkeypatch):
@@ -260,9 +325,6 @@ def test_nobody_waits_for_a_load_that_a_rollback_has_cut_short(
 
 
 def test_a_large_table_goes_in_pieces_also_over_a_start_that_was_cut_off(job, monkeypatch):
-    def crash(_):
-        raise Crash
-
     sizes, assign = [], paceline._conditions._assign_if
 
     def measured(worker, updates, *rest):

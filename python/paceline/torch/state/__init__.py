@@ -10,8 +10,8 @@ names one loop of a run, as in `epochs 'train', epoch 3, loop 0`. *Progress* is 
 job's last step, with `last edit`.
 
   `start`: The name from `start=`, a digest of what was loaded, and the worker's session.
-  `checksums of the start`: That a worker has begun to fill the tables. Up to release 0.9.0 it had a
-      checksum of each.
+  `checksums of the start`: That a worker has begun to fill the tables, with `null` for each one
+      that is not described yet. Up to release 0.9.0 it had a checksum of each.
   `claim NAME`: The session that holds a rank, the start or an upload, or `null`.
   `last edit`: A random number, which each edit draws anew.
 Runs:
