@@ -15,6 +15,8 @@ import psutil
 
 import paceline
 
+import verdict
+
 CLI = os.path.dirname(paceline.__file__) + "/bin/paceline"
 
 
@@ -71,6 +73,7 @@ class Rig:
         self.hosts = self.servers + self.machines + ["op"]
         self.ip = {h: f"10.9.0.{i + 1}" for i, h in enumerate(self.hosts)}
         self.procs, self.homes = {}, {}
+        verdict.ON_FAILURE.append(self.print_logs)
         for h in self.hosts:
             sh(
                 f"ip netns add {h} && ip link add p{h} up master switch type veth peer name "
@@ -131,6 +134,12 @@ class Rig:
                 ["nsenter", f"--net=/run/netns/{host}", *map(str, argv)], stdout=log, stderr=log
             )
         return self.procs[name]
+
+    def print_logs(self, lines=15):
+        """Servers come first, since a long report may lose its beginning."""
+        for name, process in self.procs.items():
+            tail = Path(f"/run/rig/{name}.log").read_text(errors="replace").splitlines()[-lines:]
+            print(f"--- {name}, with exit code {process.poll()}", *tail, sep="\n")
 
     def again(self, name):
         self.procs[name].wait()

@@ -12,6 +12,7 @@ import paceline
 BROKEN = 10
 NO_VERDICT = 2
 CONTROL = "--control" in sys.argv
+ON_FAILURE = []  # Functions that print what may explain it.
 
 
 def need(ok, what):
@@ -35,9 +36,13 @@ def conclude(main, *arguments):
     except BaseException:
         traceback.print_exc(file=sys.stdout)
         code = NO_VERDICT
-    sys.stdout.flush()
-    # A bug may leave threads hanging. All processes end with the script's namespace.
-    os._exit(code)
+    try:
+        for explain in ON_FAILURE if code else []:
+            explain()
+    finally:
+        sys.stdout.flush()
+        # A bug may leave threads hanging. All processes end with the script's namespace.
+        os._exit(code)
 
 
 def in_folder(main):
