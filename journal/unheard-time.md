@@ -42,3 +42,23 @@ The stories `Outage`, and `server_outage_drops_steps` on real hosts in network n
 
 On a crowded machine that script first failed in two runs of thirteen, and not for its bug. Its last call, `paceline events`, gave up after 0.7 s
 with only a standby's answer. It now asks again until its timeout, as long as that standby reaches etcd and the replicas.
+
+## A replica's pause was charged to its reader
+
+`slow_observer_holds_up_a_workers_large_read` failed once in CI: the worker exited with 1 after 29.5 s, where it takes 0.4 s, and its traceback was not kept. Another script stalled for as long at that moment.
+
+| What we tried | The worker |
+|---|---|
+| 30 runs, four at a time on three busy cores | Never failed, and took 1 to 16 s |
+| All processes, the replicas or the worker running for 1 to 2% of the time | Never failed, and took 18 to 39 s |
+| The worker alone stopped for 25 s | Was declared dead, as promised |
+| All processes stopped for 25 s in the middle of the read | Had its read refused after 26.3 s, for holding up "the others" |
+
+We take the last for CI's failure. We had also suspected that joining an answer's pieces keeps a client from beating, but that copies nothing.
+
+A worker's read in pieces was refused once it was `stuck_timeout` old and any round waited. That charged the reader with the replica's own pause. And the rounds were only the observers' snapshots, so an observer could fail a job's only worker.
+Now time counts only while a round waits, the replica ticks, and the job has another worker. With a pause of 28 s at varied moments, 18 runs of 18 passed. It fell before the worker's end in 11 of them.
+
+**Cost.** Where a shard has no majority without that replica, the only worker's slow download holds up commands until it ends. Once two of their rounds wait, it holds up a joining worker too.
+
+The stories are `Standstill`. A script that uses `rig.py` now prints its processes' logs if it fails.

@@ -5,6 +5,6 @@ With three replicas, three such readers on one machine stalled nobody. We did no
 
 **Cause.** A replica's [tables stand still](slow_reader_stalls_the_job.md) until the last piece of a worker's answer is made.
 
-**Open.** No fix has been tried.
+**Fix.** The read is refused once it has [held up another worker](../unheard-time.md#a-replicas-pause-was-charged-to-its-reader) for `stuck_timeout`.
 
 **Test.** `tests/bugs/47-waits/slow_workers_large_read_stalls_the_job.py`.

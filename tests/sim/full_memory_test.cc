@@ -64,6 +64,53 @@ TEST_F(FullMemory, AReaderThatStopsHoldsTheTablesOnlyUntilItsTurnEnds) {
   Observe();
 }
 
+// The shard's only replica holds its tables for w0's answer, while a round waits.
+class Standstill : public FullMemory {
+ protected:
+  void HoldARound(int workers, Duration time) {
+    plan_.bound = kAsync;
+    plan_.shards = 1;
+    plan_.replicas = 1;
+    plan_.settings.set_stuck_timeout(1);
+    StartFull(workers);
+    job_->network().set_filter([this](const Process&, const Process& to, const Message& message) {
+      const pb::ReadReply& reply = message.envelope.read_reply();
+      is_reading_ = &to == &worker(0) ? reply.piece() + 2 < reply.pieces() : is_reading_;
+      is_refused_ = is_refused_ || reply.too_slow();
+      return reply.too_slow() ? Verdict::kDrop : Verdict::kPass;
+    });
+    Await("a first piece", [&] { return is_reading_; });
+    job_->Primary(0).DelayNextWork(Lane::kRead, time);
+    job_->admin().PassBarrier();
+    RunFor(300ms);
+  }
+
+  bool is_reading_ = false;
+  bool is_refused_ = false;
+};
+
+TEST_F(Standstill, EndsOnceItHasHeldUpAnotherWorkerForStuckTimeout) {
+  HoldARound(2, 2s);
+  EXPECT_FALSE(is_refused_);
+  Await("the refusal", [&] { return is_refused_; });
+}
+
+TEST_F(Standstill, DoesNotFailTheOnlyWorkerForAnObserversSake) {
+  HoldARound(1, 2s);
+  AwaitProgress();
+  EXPECT_FALSE(is_refused_);
+}
+
+TEST_F(Standstill, DoesNotChargeTheReaderWithAPauseOfTheReplica) {
+  HoldARound(2, 5500ms);
+  ReplicaProcess& replica = job_->Primary(0);
+  replica.Pause();
+  RunFor(5s);
+  replica.Resume();
+  AwaitProgress();
+  EXPECT_FALSE(is_refused_);
+}
+
 TEST_F(FullMemory, APrimaryStagesOneSliceBesideThoseThatHaveAGrant) {
   constexpr size_t kSliceBytes = 330;
   plan_.limits.staging_bytes = 8 * kSliceBytes;  // A quarter is for grants.

@@ -1,5 +1,7 @@
 #include "core/protocol/flow/piecewise_answer.h"
 
+#include <algorithm>
+
 #include "core/model/answer_pieces.h"
 
 namespace paceline {
@@ -60,6 +62,10 @@ void PiecewiseAnswer::GiveWayAfter(Duration limit) {
   reply.set_too_slow(true);
   host_.Send(read.reader, std::move(message));
   GiveUp();
+}
+
+void PiecewiseAnswer::Excuse(Duration time) {
+  if (read_) read_->began = std::min(read_->began + time, host_.Now());
 }
 
 void PiecewiseAnswer::GiveUp() {

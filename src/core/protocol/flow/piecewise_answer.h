@@ -31,6 +31,7 @@ class PiecewiseAnswer {
   bool holds_tables() const {
     return read_ && read_->request.envelope.read_request().pinned() == 0;
   }
+  std::optional<Peer> reader() const { return read_ ? std::optional(read_->reader) : std::nullopt; }
   // False if the answer cannot be cut, and then `request` is left as it was.
   bool Start(Peer reader, Message& request, IsWanted is_wanted);
   // Call it on each tick, and when the reader may have gone.
@@ -39,6 +40,8 @@ class PiecewiseAnswer {
   void GiveUp();
   // If it has held the tables for so long, refuses the read. An observer then takes a snapshot.
   void GiveWayAfter(Duration limit);
+  // The `time` that has just passed does not count towards that limit.
+  void Excuse(Duration time);
 
  private:
   struct Read {
@@ -46,7 +49,7 @@ class PiecewiseAnswer {
     Message request;
     std::vector<Section> queries;  // One for each piece.
     IsWanted is_wanted;
-    Time began;
+    Time began;  // Later by all that was excused.
     size_t sent = 0;
     bool is_on_lane = true;
   };

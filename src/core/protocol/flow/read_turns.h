@@ -20,8 +20,7 @@ class ReadTurns {
   void Tick();
   Effort TotalEffort() const { return turns_.TotalEffort(); }
   bool has_waiting() const { return !turns_.waiting().empty(); }
-  void GiveUpPieces() { pieces_.GiveUp(); }
-  void GiveWayAfter(Duration limit) { pieces_.GiveWayAfter(limit); }
+  PiecewiseAnswer& pieces() { return pieces_; }
   // Only one of the two may hold the tables still.
   void ShareTablesWith(ReadTurns& other) {
     other_ = &other;

@@ -1,8 +1,10 @@
 #include "core/protocol/replica/request_dispatcher.h"
 
-#include "core/protocol/timing/staging.h"
+#include <algorithm>
+#include <utility>
 
 #include "core/protocol/ledger/fence.h"
+#include "core/protocol/timing/staging.h"
 
 namespace paceline {
 namespace {
@@ -52,12 +54,32 @@ void RequestDispatcher::Tick() {
   const Time expired = host_.Now() - timing::kLongestPark;
   std::erase_if(parked_, [&](const Request& request) { return request.since < expired; });
   pushes_.Tick();
-  const bool holds_a_round = ledger_.version() > served_.summary().version;
-  if (holds_a_round || reads_.has_waiting())
-    observers_reads_.GiveWayAfter(timing::kStandstillForObserver);
-  if (holds_a_round) reads_.GiveWayAfter(FromSeconds(ledger_.state().settings().stuck_timeout()));
+  LimitStandstills();
   observers_reads_.Tick();
   reads_.Tick();
+}
+
+// A refusal costs an observer a little time, but fails a worker. So a worker answers only for time
+// in which this replica ran, and another worker could be held up. See journal/unheard-time.md.
+void RequestDispatcher::LimitStandstills() {
+  const Duration passed = host_.Now() - std::exchange(ticked_, host_.Now());
+  const bool holds_a_round = ledger_.version() > served_.summary().version;
+  if (holds_a_round || reads_.has_waiting())
+    observers_reads_.pieces().GiveWayAfter(timing::kStandstillForObserver);
+  PiecewiseAnswer& answer = reads_.pieces();
+  const std::optional<Peer> reader = answer.reader();
+  if (reader && holds_a_round && passed < timing::kReplicaPause && HasWorkerBesides(*reader)) {
+    answer.GiveWayAfter(FromSeconds(ledger_.state().settings().stuck_timeout()));
+  } else {
+    answer.Excuse(passed);
+  }
+}
+
+bool RequestDispatcher::HasWorkerBesides(Peer session) const {
+  const auto is_other = [&](Ledger::Member it) { return ledger_.record(it).session() != session; };
+  return std::ranges::any_of(ledger_.live(), is_other) ||
+         std::ranges::any_of(ledger_.parked(), is_other) ||
+         std::ranges::any_of(ledger_.awaited(), is_other);
 }
 
 void RequestDispatcher::Try(Request request) {

@@ -24,8 +24,8 @@ class RequestDispatcher {
   void Tick();
   bool ShedPushes() { return pushes_.Shed(); }
   void GiveUpPieces() {
-    reads_.GiveUpPieces();
-    observers_reads_.GiveUpPieces();
+    reads_.pieces().GiveUp();
+    observers_reads_.pieces().GiveUp();
   }
   void AddMeters(Meters& meters) const {
     AddMeter(pb::Meter::TAKE_IN, pushes_.TotalEffort(), meters);
@@ -49,6 +49,8 @@ class RequestDispatcher {
   bool TryStage(Sender from, Message& message);
   bool TryRead(Sender from, Message& message);
   void Try(Request request);
+  void LimitStandstills();
+  bool HasWorkerBesides(Peer session) const;
 
   Host& host_;
   const Ledger& ledger_;
@@ -60,6 +62,7 @@ class RequestDispatcher {
   ReadTurns observers_reads_;  // Of several pieces. No worker's read waits behind them.
   size_t piece_bytes_;
   std::vector<Request> parked_;
+  Time ticked_;
 };
 
 }  // namespace paceline

@@ -18,6 +18,8 @@ inline constexpr Duration kTurnLapse = 300ms;
 inline constexpr Duration kTurnExpiry = 10 * kTurnLapse;
 // Rounds wait no longer for the pieces of an observer's answer.
 inline constexpr Duration kStandstillForObserver = 500ms;
+// After so long between two ticks, it is the replica that has stood still, and not its reader.
+inline constexpr Duration kReplicaPause = 1s;
 
 // ---- Pushes
 
