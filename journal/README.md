@@ -1,6 +1,6 @@
 # The journal
 
-One file for each design decision: the problem, the options with their numbers, and what failed. An entry tells what was known at its time. [The manual](../README.md#the-manual) describes today.
+One file for each design decision: the problem, the options with their numbers, and what failed. An entry tells what was known at its time. [The manual](../README.md#the-manual) describes today, and [the known issues](../docs/known-issues.md) say what is still open.
 
 Where an entry speaks of a tester, a second reader or a review, that was a model which had not written the code in question.
 
