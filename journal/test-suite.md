@@ -102,3 +102,20 @@ Two runs on a machine of half this one's speed failed, and one here hung. The ai
 
 The stages that run clusters now take turns. Side by side they ran 40 clusters on 32 cores. The one fault of the product that such a load has shown is still open:
 a healthy worker that gets no core for half a second is declared dead.
+
+## One stage at a time
+
+Two scripts failed in one run of CI, and ended within two seconds of each other. Each had stood still for 28 to 30 s: a Slurm run that takes 5 to 7 s
+(120 runs, at load averages up to 150), and a worker's read that takes under one. So the cause was common to both, and outside them. By the stages' times,
+the mutants were then ending, or clang-tidy beginning.
+
+| guess | what we found |
+|---|---|
+| A mutant eats all memory | No. In a whole run of the mutants, none passed 3 GB |
+| A race in `found` | None of the 120 runs was slow |
+| The mutants' tests take every core | Possible. Only their compilers ran at idle priority. Each mutant that the simulator's search kills starts a thread for each core, and 32 mutants run at once. Our machine shares its cores out by session, which hides that; one that uses control groups does not |
+| The host paused the machine | Possible, and nothing that we can mend |
+
+We could not make it happen again, so neither of the last two is proved. Running a failed script again would have hidden real races, and was not considered.
+The stages now all take turns, which deletes the second queue and costs a few minutes. Two Slurm scripts took 30 or 45 s without an end for their bug, which is
+a run that fails after five minutes. They now wait for the run to end, and accept only one that has worked.

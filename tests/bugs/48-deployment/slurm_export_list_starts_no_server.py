@@ -14,7 +14,6 @@ Cause: deploy/slurm/paceline.sbatch: no `srun` has --export=ALL
 import os
 import re
 import subprocess
-import time
 from pathlib import Path
 
 import verdict
@@ -52,13 +51,6 @@ def start_slurm():
     sh(SLURM)
 
 
-def until(test, seconds):
-    end = time.monotonic() + seconds
-    while not (result := test()) and time.monotonic() < end:
-        time.sleep(0.3)
-    return result
-
-
 def end_of(job):
     return "".join(
         re.findall(r"JobState=(COMPLETED|FAILED|CANCELLED|TIMEOUT)", sh(f"scontrol show job {job}"))
@@ -72,10 +64,10 @@ def main():
     job = sh(
         f"sbatch --parsable --export={exports} --output run.log {SCRIPT} model python train.py"
     )
-    end = until(lambda: end_of(job), 45)
+    verdict.wait_until(lambda: end_of(job), "the run ends", seconds=400)  # It gives up after 300.
     log = Path("run.log").read_text()
-    print("the batch job:", end or "still waits", log, sh("tail -n 2 model/run-*/n1.log"), sep="\n")
-    return "joined" not in log and not (end and "export" in log.lower())
+    print("the batch job:", end_of(job), log, sh("tail -n 2 model/run-*/n1.log"), sep="\n")
+    return "joined" not in log
 
 
 verdict.conclude(main)

@@ -15,7 +15,6 @@ Cause: deploy/slurm/paceline.sbatch: --output="$run/%N.log"; nor does it notice 
 import os
 import re
 import subprocess
-import time
 from pathlib import Path
 
 import verdict
@@ -53,13 +52,6 @@ def start_slurm():
     sh(SLURM)
 
 
-def until(test, seconds):
-    end = time.monotonic() + seconds
-    while not (result := test()) and time.monotonic() < end:
-        time.sleep(0.3)
-    return result
-
-
 def end_of(job):
     return "".join(
         re.findall(r"JobState=(COMPLETED|FAILED|CANCELLED|TIMEOUT)", sh(f"scontrol show job {job}"))
@@ -72,13 +64,9 @@ def main():
         f"sbatch --parsable --output run.log {SCRIPT} top5{'' if verdict.CONTROL else '%'}sample "
         f"true"
     )
-    end = until(lambda: end_of(job), 30)
-    print(
-        sh("tail -n 4 run.log; grep -m 1 'Could not open' slurmd.log || true"),
-        end or "it still waits",
-        sep="\n",
-    )
-    return end != "COMPLETED" and "ExitCode=2:" not in sh(f"scontrol show job {job}")
+    verdict.wait_until(lambda: end_of(job), "the run ends", seconds=400)  # It gives up after 300.
+    print(sh("tail -n 4 run.log; grep -m 1 'Could not open' slurmd.log || true"), end_of(job))
+    return end_of(job) != "COMPLETED"
 
 
 verdict.conclude(main)
