@@ -70,6 +70,27 @@ TEST(Placement, ASpareHostHasEveryRoleOfTheFullestHost) {
               ThrowsMessage<InvalidArgument>(HasSubstr("c is among the others too")));
 }
 
+// Each spare server as HOST/ZONE, after a reshard to two shards.
+std::multiset<std::string> SparesAfterReshard(std::string_view hosts,
+                                              const std::set<std::string>& retired = {}) {
+  Job job =
+      PlaceWithEtcd("a\nb\nc", {.shards = 1, .spares = 1, .spare_hosts = ParseHosts("x z\ny")});
+  job.next_layout = 1;
+  PlaceNextServers(ParseHosts(hosts), 2, retired, job);
+  CheckJob(job);
+  std::multiset<std::string> spares;
+  for (const pb::Node& node : job.Next().SpareNodes())
+    spares.insert(fmt::format("{}/{}", ParseAddress(node.address()).host, node.zone()));
+  return spares;
+}
+
+TEST(Placement, AReshardKeepsTheSpareMachinesThatAreNeitherListedNorRetired) {
+  using testing::ElementsAre;
+  EXPECT_THAT(SparesAfterReshard("d\ne\nf"), ElementsAre("d/d", "x/z", "x/z", "y/y", "y/y"));
+  EXPECT_THAT(SparesAfterReshard("a\nb\nc", {"spare0-0"}), ElementsAre("a/a", "y/y", "y/y"));
+  EXPECT_THAT(SparesAfterReshard("a\nb\ny"), ElementsAre("a/a", "b/b", "x/z", "x/z"));
+}
+
 TEST(Placement, OnlyTheFirstHostsWithSpareServersGetTheOtherRoles) {
   std::string hosts;
   for (int i = 0; i < 40; ++i) hosts += fmt::format("node{}\n", i);

@@ -5,16 +5,11 @@ import subprocess
 import tomllib
 from pathlib import Path
 
-import pytest
-
 import paceline
 
 PROGRAM = Path(paceline.__file__).parent / "bin" / "paceline"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a reshard puts every spare on the listed hosts"
-)
 def test_a_reshard_keeps_a_spare_machines_servers(tmp_path):
     subnet = f"127.{random.SystemRandom().randint(1, 250)}.{random.SystemRandom().randint(0, 250)}"
     host, spare = f"{subnet}.1", f"{subnet}.2"

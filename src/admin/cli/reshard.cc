@@ -122,7 +122,8 @@ class Reshard {
     }
     job_.next_layout = std::max(job_.layout, status_.abandoned_layout()) + 1;
     job_.IsLocal() ? AddNextLocalServers(options_.shards, job_)
-                   : PlaceNextServers(ParseHosts(ReadFile(options_.hosts)), options_.shards, job_);
+                   : PlaceNextServers(ParseHosts(ReadFile(options_.hosts)), options_.shards,
+                                      {status_.retired().begin(), status_.retired().end()}, job_);
     CheckJob(job_);
     RequireRoomForBothLayouts(job_, status_);
     if (!job_.IsLocal() && job_.credentials.tls && !NodesAreCertifiedElsewhere(job_))

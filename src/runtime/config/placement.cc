@@ -133,16 +133,26 @@ void AddSpareControl(const std::vector<Site*>& sites, const Layout& layout, Job&
   }
 }
 
+void PlaceSpareServers(std::vector<Site>& machines, const std::vector<Site>& others,
+                       const Layout& layout, uint32_t number, std::vector<ServerSpec>& servers) {
+  const uint32_t most = std::ranges::max(others, {}, &Site::servers).servers;
+  for (size_t machine = 0; machine < machines.size(); ++machine) {
+    for (uint32_t i = 0; i < most; ++i) {
+      const std::string name = NameInLayout(SpareName(machine, i), number);
+      servers.push_back({NodeOn(machines[machine], name, layout)});
+      servers.back().layout = number;
+    }
+  }
+}
+
 std::vector<Site> PlaceSpareHosts(const std::vector<Site>& others, const Layout& layout, Job& job) {
-  const uint32_t servers = std::ranges::max(others, {}, &Site::servers).servers;
   std::vector<Site> sites;
   for (const HostSpec& host : layout.spare_hosts) {
     if (std::ranges::count(others, host.host, &Site::host) > 0)
       throw InvalidArgument(fmt::format("the spare host {} is among the others too", host.host));
-    Site& site = sites.emplace_back(Site{host});
-    for (uint32_t i = 0; i < servers; ++i)
-      job.servers.push_back({NodeOn(site, SpareName(sites.size() - 1, i), layout)});
+    sites.push_back({host});
   }
+  PlaceSpareServers(sites, others, layout, 0, job.servers);
   return sites;
 }
 
@@ -192,16 +202,35 @@ void PlaceNodes(const std::vector<HostSpec>& hosts, const Layout& layout, Job& j
   AddSpareControl(with_spares, layout, job);
 }
 
-void PlaceNextServers(const std::vector<HostSpec>& hosts, uint32_t shards, Job& job) {
-  const Layout layout = LayoutLike(job, shards);
+void PlaceNextServers(const std::vector<HostSpec>& hosts, uint32_t shards,
+                      const std::set<std::string>& retired, Job& job) {
+  Layout layout = LayoutLike(job, shards);
   CheckLayout(layout);
   std::vector<Site> sites = SitesOf(hosts);
+  std::vector<Site> spare_sites;
+  std::set<std::string_view> in_use;
+  std::set<std::string_view> gone;
+  for (const HostSpec& host : hosts) in_use.insert(host.host);
+  for (const ServerSpec& server : job.servers) {
+    if (server.shard) in_use.insert(HostOf(server.address));
+    if (retired.contains(server.name)) gone.insert(HostOf(server.address));
+  }
+  for (const ServerSpec& server : job.servers) {
+    const std::string host(HostOf(server.address));
+    if (in_use.contains(host)) continue;
+    --layout.spares;
+    if (!gone.contains(host) && std::ranges::count(spare_sites, host, &Site::host) == 0)
+      spare_sites.push_back({{host, server.zone}});
+  }
   for (const std::string& text : AddressesOf(job)) {
     const Address address = ParseAddress(text);
-    const auto site = std::ranges::find(sites, address.host, &Site::host);
-    if (site != sites.end()) site->taken_ports.insert(address.port);
+    for (std::vector<Site>* some : {&sites, &spare_sites}) {
+      const auto site = std::ranges::find(*some, address.host, &Site::host);
+      if (site != some->end()) site->taken_ports.insert(address.port);
+    }
   }
   job.next_servers = PlaceServers(sites, layout, job.next_layout);
+  PlaceSpareServers(spare_sites, sites, layout, job.next_layout, job.next_servers);
 }
 
 Layout LayoutLike(const Job& job, uint32_t shards) {

@@ -37,8 +37,10 @@ void CheckLayout(const Layout& layout);
 // shard or more. The first few hosts with spare servers get a spare of the other roles too.
 void PlaceNodes(const std::vector<HostSpec>& hosts, const Layout& layout, Job& job);
 // Likewise gives it the servers of its `next_layout`, with as many replicas and spares as it has,
-// on ports that it does not use.
-void PlaceNextServers(const std::vector<HostSpec>& hosts, uint32_t shards, Job& job);
+// on ports that it does not use. A machine that has only spare servers, and is not among `hosts`,
+// stays a spare machine, unless one of those is `retired`.
+void PlaceNextServers(const std::vector<HostSpec>& hosts, uint32_t shards,
+                      const std::set<std::string>& retired, Job& job);
 // Its number of replicas and of spares, and where its ports and folders are.
 Layout LayoutLike(const Job& job, uint32_t shards);
 // Every address in the job file.
