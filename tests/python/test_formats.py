@@ -19,6 +19,7 @@ FORMATS = Path(__file__).parents[1] / "formats"
 sys.path.append(str(FORMATS))
 
 import format3  # noqa: E402
+import operations_story  # noqa: E402
 import sequel  # noqa: E402
 import story  # noqa: E402
 
@@ -38,6 +39,7 @@ TRAININGS = {
     "jobs-8-released.tar.xz": format3,
     "jobs-9.tar.xz": format3,
     "jobs-10.tar.xz": format3,
+    "jobs-11.tar.xz": format3,
 }
 OF_FORMAT_3 = [it for it in ARCHIVES if TRAININGS[it.name] is format3]
 
@@ -75,13 +77,17 @@ def stored(archive, tmp_path):
     return tmp_path
 
 
+def in_turn(job):
+    """The stored addresses are fixed, so tests take turns."""
+    with open(Path(tempfile.gettempdir(), f"paceline-formats-{job.name}"), "w") as turn:
+        fcntl.flock(turn, fcntl.LOCK_EX)
+        yield job
+        story.run(job, "down")
+
+
 @pytest.fixture(params=["disk", "memory"])
 def job(request, stored):
-    # The stored addresses are fixed, so tests take turns.
-    with open(Path(tempfile.gettempdir(), f"paceline-formats-{request.param}"), "w") as turn:
-        fcntl.flock(turn, fcntl.LOCK_EX)
-        yield stored / request.param
-        story.run(stored / request.param, "down")
+    yield from in_turn(stored / request.param)
 
 
 def expected(stored, name="disk"):
@@ -225,3 +231,52 @@ def test_shared_checkpoints_and_increments_open(layers, up, tmp_path):
     with cluster.connect("worker") as worker:
         worker.begin().push({"rare": ([0, 1, 2], [1, 1, 1])}).wait(60)
     assert cluster.observe("rare", [0, 1, 2]).ravel().tolist() == [2, 1, 0]
+
+
+@pytest.fixture
+def operations(tmp_path, monkeypatch):
+    """What tests/formats/record_operations.py expects. Its files are in the working folder."""
+    (folder := tmp_path / "operations").mkdir()
+    monkeypatch.chdir(folder)
+    subprocess.run(["tar", "-xf", FORMATS / "operations-0.10.0.tar.xz"], check=True)
+    renew(Path("job/etcd-tls"), Path("job/etcd-tls"))
+    return json.loads(Path("expected.json").read_text())
+
+
+@pytest.fixture
+def resharded(operations):
+    yield from in_turn(Path("job").absolute())
+
+
+def assert_operations_go_on(job, recorded):
+    results = operations_story.go_on(job)
+    for name, table in recorded["tables"].items():
+        weights = results["tables"][name].pop("weights")
+        np.testing.assert_allclose(weights, table.pop("weights"), atol=1e-6, err_msg=name)
+    assert results == recorded
+
+
+def test_a_resharded_job_goes_on_with_its_options_promotion_and_exclusions(operations, resharded):
+    story.run(resharded, "up")
+    assert operations_story.contents_of_job(resharded) == operations["tables"]
+    assert operations_story.promoted(resharded) == operations["promoted"]
+    assert_operations_go_on(resharded, operations["going on"])
+    with paceline.follow(resharded, promoted=True, timeout=60) as follower:
+        served = follower.latest()
+        assert operations_story.contents(served, served.tables()) == operations["tables"]
+
+
+def test_a_checkpoint_keeps_table_options_and_exclusions(operations, up):
+    job = up(patient=True, shards=2, replicas=1).job
+    paceline.restore("checkpoint", job)
+    assert operations_story.contents_of_job(job) == operations["tables"]
+    assert_operations_go_on(job, operations["going on"])
+
+
+def test_an_export_keeps_table_options_and_its_increment_erases_ids(operations):
+    story.run("", "export", "again", "--from", "checkpoint")
+    for files in ["exports/base", "exports/increment"], ["again"]:
+        model = paceline.load_export(*files)
+        assert operations_story.contents(model, model.tables()) == operations["tables"]
+    erased = paceline.load_export("exports/base").keys("late.erased")
+    assert sorted(erased) == operations_story.ERASED.tolist()
