@@ -174,13 +174,25 @@ def test_an_export_does_not_replace_what_the_promoted_version_needs(team):
     assert steps_in(team.follow().latest()) == 3
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see docs/known-issues.md")
-def test_an_export_from_files_does_not_replace_the_promoted_one(team):
+def test_an_export_from_files_does_not_replace_the_promoted_one(team, capfd):
+    def export(name, source, *options):
+        team.cluster.run("export", team.folder / name, "--from", team.folder / source, *options)
+
     team.release("monday")
     team.train()
-    tuesday = team.export("tuesday")
+    team.export("tuesday")
+    paceline.checkpoint(team.folder / "saved", team.job)
+    for source in "tuesday", "saved":
+        with pytest.raises(subprocess.CalledProcessError):
+            export("monday", source)
+        assert "which is promoted" in capfd.readouterr().err
+    export("tuesday", "saved")
+    team.cluster.run("down")
     with pytest.raises(subprocess.CalledProcessError):
-        team.cluster.run("export", team.folder / "monday", "--from", tuesday)
+        export("monday", "saved", "--timeout", 0.1)
+    assert "or remove that file" in capfd.readouterr().err
+    export("new", "saved")
+    assert steps_in(paceline.load_export(team.folder / "monday")) == 1
 
 
 def test_a_file_that_differs_only_in_its_unseen_rows_is_not_served(up, tmp_path):
