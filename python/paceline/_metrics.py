@@ -1,6 +1,7 @@
 """The figures that a worker reports by name."""
 
 import ctypes
+import math
 from collections.abc import Mapping
 
 from paceline import _convert, _native
@@ -28,7 +29,7 @@ def attach(step: _native.Handle, metrics: object) -> None:
 
 
 class Means:
-    """Of each metric, over those of a step's batches that have reported it."""
+    """Of each metric, over those of a step's batches that have given it a finite value."""
 
     def __init__(self) -> None:
         self._values: dict[str, list[float]] = {}
@@ -36,7 +37,8 @@ class Means:
     def add(self, metrics: object) -> None:
         if metrics is not None:
             for name, value in _numbers(metrics).items():
-                self._values.setdefault(name, []).append(value)
+                if math.isfinite(value):  # A mean over no examples must not cost the step.
+                    self._values.setdefault(name, []).append(value)
 
     def take(self) -> dict[str, float] | None:
         taken, self._values = self._values, {}

@@ -76,3 +76,17 @@ def test_a_step_reports_the_mean_of_its_batches_metrics(job, worker):
         optimizer.step(metrics={"ctr": loss} | ({"rare": 7} if batch == 0 else {}))
     expected = {"ctr": {"sum": 30, "examples": 20}, "rare": {"sum": 70, "examples": 10}}
     until(lambda: paceline.status(job)["workers"][0]["metrics"] == expected)
+
+
+@pytest.mark.parametrize("bad", ["nan", "inf"])
+def test_a_metric_that_is_not_finite_is_left_out_and_its_step_trains(job, worker, bad):
+    model = torch.nn.Linear(1, 1)
+    torch.nn.init.zeros_(model.bias)
+    optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), 1), model, worker)
+    for cvr in optimizer.steps(torch.tensor([float(bad), 3.0])):
+        optimizer.zero_grad()
+        optimizer.backward(model(torch.zeros(1)).sum(), 5)
+        optimizer.step(metrics={"ctr": 1, "cvr": cvr})
+    assert model.bias.item() == -2
+    expected = {"ctr": {"sum": 10, "examples": 10}, "cvr": {"sum": 15, "examples": 5}}
+    until(lambda: paceline.status(job)["workers"][0]["metrics"] == expected)
