@@ -37,7 +37,10 @@ def job_path(job: JobPath | None) -> str:
 def text(what: str, value: object) -> bytes:
     if not isinstance(value, str) or "\0" in value:
         raise InvalidArgument(f"{what} must be a string with no NUL character, not {value!r}")
-    return value.encode()
+    try:
+        return value.encode()
+    except UnicodeEncodeError:
+        raise InvalidArgument(f"{what} must be valid UTF-8, not {value!r}") from None
 
 
 def count(what: str, value: Any, bits: int = 64) -> int:

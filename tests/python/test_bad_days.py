@@ -1,11 +1,13 @@
 """Excluding files, listing checkpoints, and windows of partitions."""
 
 import math
+import os
+import subprocess
 from types import SimpleNamespace
 
 import pyarrow as pa
 import pytest
-from data_files import events, first_batch, ids_of, trained, warnings, write
+from data_files import batches, events, first_batch, ids_of, trained, warnings, write
 from deltalake import write_deltalake
 from skips import skipping
 
@@ -132,6 +134,30 @@ def test_a_path_that_the_pass_has_not_seen_must_be_meant(cluster, tmp_path, monk
     assert trained(cluster, "other", data, 10) == ids(1, 10, 11)
 
 
+@pytest.mark.parametrize("by_command", [False, True])
+def test_a_path_that_is_not_utf_8_is_excluded(cluster, tmp_path, monkeypatch, by_command):
+    data, day = tmp_path / os.fsdecode(b"donn\xe9es \xc3\xa0"), os.fsdecode(b"f\xeate\xe2\x82")
+    arrive(data, 0, suffix=".txt")
+    trained(cluster, "p", data, 10)
+    arrive(data / day, 1, suffix=".txt")
+    arrive(data, 2, suffix=".txt")
+    monkeypatch.chdir(data)
+    if by_command:
+        cluster.run("exclude", "p", day, "--unseen")
+    else:
+        paceline.exclude("p", day, cluster.job, unseen=True)
+    assert trained(cluster, "p", data, 10) == ids(2)
+
+
+def test_a_name_that_is_not_utf_8_is_refused(cluster, capfd):
+    name = os.fsdecode(b"f\xeate")
+    with pytest.raises(ValueError, match="must be valid UTF-8"):
+        paceline.exclude(name, job=cluster.job)
+    with pytest.raises(subprocess.CalledProcessError):
+        cluster.run("exclude", name)
+    assert "must be valid UTF-8" in capfd.readouterr().err
+
+
 def test_a_partition_of_a_delta_table_stays_out(cluster, tmp_path):
     def train():
         with cluster.connect("w") as worker:
@@ -198,6 +224,14 @@ def test_a_window_that_does_not_fit_is_refused(cluster, tmp_path, filters, cause
     arrive(tmp_path / "data", 9)
     with pytest.raises(ValueError, match=cause):
         trained(cluster, "p", tmp_path / "data", 10, filters=filters)
+
+
+def test_a_key_has_one_type_in_every_window(cluster, tmp_path):
+    for first, shop in enumerate(["007", "web"]):
+        write(tmp_path / "data" / f"shop={shop}" / "all.parquet", first, first + 1)
+    for shop in "007", "web":
+        (batch,) = batches(cluster, "p", tmp_path / "data", 10, filters=[("shop", "=", shop)])
+        assert batch["shop"].to_pylist() == [shop]
 
 
 def test_a_window_takes_nothing_that_a_wider_one_has_left(cluster, tmp_path):

@@ -44,7 +44,7 @@ class Folder(Source):
         self.most_seconds_unseen = _MOST_SECONDS_BETWEEN_PAID_LOOKS if urls else 0.0
         self._files: list[Found] | None = None  # In the order in which the pass is to take them.
         self._hashed = Hashed()
-        self._reader = Reader(options, [], self._hashed)
+        self._reader = Reader(options, [], [], self._hashed)
         self._by_shown: dict[str, FilePath] = {}
         self._surveyed: set[int] = set()  # Stamps.
         self._failures = Failures()
@@ -59,12 +59,13 @@ class Folder(Source):
     def look(self) -> bool:
         troubles: Troubles = {}
         files = find_files(self._options, self._in_buckets, troubles, is_first=self._files is None)
+        listed = files
         if filters := self._options.filters:
-            listed, files = files, in_window(files, filters)
+            files = in_window(listed, filters)
             self._outside = {file.shown for file in listed} - {file.shown for file in files}
         if (seed := self._options.shuffle) is not None:
             files.sort(key=lambda file: place_in_shuffle(Path(*file.folders, file.path.name), seed))
-        self._files, self._reader = files, Reader(self._options, files, self._hashed)
+        self._files, self._reader = files, Reader(self._options, files, listed, self._hashed)
         self._by_shown = {file.shown: file.path for file in files}
         earlier_troubles = self.troubles
         self.troubles = {shown(str(path)): cause for path, cause in troubles.items()}

@@ -66,10 +66,12 @@ class Hashed:
 
 
 class Reader:
-    """For the files of one listing."""
+    """For the `files` of one listing that the filters choose. All that are `listed` type a key."""
 
-    def __init__(self, options: FilePass, files: list[Found], hashed: Hashed) -> None:
-        self._options, self._files, self._hashed = options, files, hashed
+    def __init__(
+        self, options: FilePass, files: list[Found], listed: list[Found], hashed: Hashed
+    ) -> None:
+        self._options, self._files, self._listed, self._hashed = options, files, listed, hashed
         self._marks = hashed.marks
         self._types: dict[str, Any] = {}  # Of the columns of the files before `_unsearched`.
         self._unsearched = 0
@@ -278,7 +280,7 @@ class Reader:
 
     @cached_property
     def _integer_keys(self) -> set[str]:
-        return integer_keys(file.path for file in self._files)
+        return integer_keys(file.path for file in self._listed)
 
 
 def _types_in(fields: Iterable[Any]) -> dict[str, Any]:

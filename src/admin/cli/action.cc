@@ -13,6 +13,10 @@ namespace paceline {
 
 pb::Outcome ActionOptions::Run(Operator& connection, pb::Command command) const {
   command.set_author(Author());
+  // A coordinator would only hang up on it, again and again.
+  if (!pb::Command().ParseFromString(command.SerializeAsString())) {
+    throw InvalidArgument("each name in this command must be valid UTF-8");
+  }
   return connection.Run(std::move(command), FromSeconds(timeout));
 }
 

@@ -1,4 +1,6 @@
 // `admit`, `retire` and `exclude`: what the operator says about the files of a pass.
+#include <google/protobuf/stubs/common.h>
+
 #include <filesystem>
 
 #include "admin/cli/action.h"
@@ -15,6 +17,19 @@ struct FileOptions : ActionOptions {
   bool undo = false;
   bool unseen = false;
 };
+
+// As workers name a file to the job: each byte that is not UTF-8 is spelled like \xe9.
+std::string Shown(std::string_view path) {
+  std::string shown;
+  while (true) {
+    const size_t valid =
+        google::protobuf::internal::UTF8SpnStructurallyValid({path.data(), path.size()});
+    shown += path.substr(0, valid);
+    if (valid == path.size()) return shown;
+    shown += fmt::format("\\x{:02x}", static_cast<uint8_t>(path[valid]));
+    path.remove_prefix(valid + 1);
+  }
+}
 
 // Any news of a pass brings it back from the archive.
 pb::Command Recall(const std::string& pass) {
@@ -43,7 +58,7 @@ int Decide(const FileOptions& options, const pb::Command& command, const char* d
 pb::Command::Retire Verdict(const FileOptions& options) {
   pb::Command::Retire verdict;
   verdict.set_pass(options.pass);
-  verdict.set_file(options.file);
+  verdict.set_file(Shown(options.file));
   return verdict;
 }
 
@@ -66,7 +81,7 @@ std::string WholePath(const std::string& given) {
                          ? given
                          : std::filesystem::absolute(given).lexically_normal().string();
   while (path.size() > 1 && path.ends_with('/')) path.pop_back();
-  return path;
+  return Shown(path);
 }
 
 int Exclude(const FileOptions& options, bool has_path) {
