@@ -57,8 +57,9 @@ with only a standby's answer. It now asks again until its timeout, as long as th
 We take the last for CI's failure. We had also suspected that joining an answer's pieces keeps a client from beating, but that copies nothing.
 
 A worker's read in pieces was refused once it was `stuck_timeout` old and any round waited. That charged the reader with the replica's own pause. And the rounds were only the observers' snapshots, so an observer could fail a job's only worker.
-Now time counts only while a round waits, the replica ticks, and the job has another worker. With a pause of 28 s at varied moments, 18 runs of 18 passed. It fell before the worker's end in 11 of them.
+Now time counts only while a round waits, the replica ticks, and the job has another worker. With a pause of 28 s at varied moments, 18 runs of 18 passed. It fell before the worker's end in 11 of them. So did 54 runs with that pause before the read.
 
 **Cost.** Where a shard has no majority without that replica, the only worker's slow download holds up commands until it ends. Once two of their rounds wait, it holds up a joining worker too.
+A reader that is truly slow is refused later after a pause. `slow_workers_large_read_stalls_the_job` allows 40 s of wall time, and missed that in one of six runs with a pause of 28 s.
 
 The stories are `Standstill`. A script that uses `rig.py` now prints its processes' logs if it fails.
