@@ -94,7 +94,13 @@ def _replays(program, seed, rounds, endings, edits_in_job):
         if ending.is_cut_short and lacking > 0:
             trained = [it[0].loop for it in rounds if it[0].loop < each.run.last]
             omitted += [it for it in each.edits[-lacking:] if it.index > max(trained, default=0)]
-    return replay(program, seed, rounds, endings, omitted) if omitted else replays
+    if not omitted:
+        return replays
+    without = replay(program, seed, rounds, endings, omitted)
+    for each, whole in zip(without, replays, strict=True):
+        if any(it in omitted for it in each.edits):
+            each.files = whole.files  # A verdict sees its edits, which count only once it ends.
+    return without
 
 
 def _check_rates(rounds, replays):

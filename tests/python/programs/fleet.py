@@ -12,6 +12,7 @@ from typing import NamedTuple
 import torch
 
 import paceline
+from paceline._stored_model import Stored
 from programs import data, faults
 from programs.audit import last_push_time, saved_pushes
 from programs.launch import REFUSED, START_AGAIN, Launch, work
@@ -65,7 +66,7 @@ class Fleet:
         self._run, self._results, self._launches, self._misuse = run, [], [], None
         data.write_files(program, run, self._folder)
         boundary = math.inf
-        if program.operator and run.number:
+        if program.operator and run.number and self._has_model():
             boundary = paceline.set_lr(OPERATORS_RATE, self._job)["boundary"]
         has_ended = self._launch_all()
         if has_ended and program.launched_twice:
@@ -73,6 +74,11 @@ class Fleet:
         is_open = any(isinstance(it, Epochs) and it.is_left_open for it in run.units)
         self._takes_over = is_open or not has_ended
         return Ending(self._results, not has_ended, self._misuse, boundary)
+
+    def _has_model(self):
+        """A run that is abandoned within its start leaves no rates to change."""
+        with paceline.observe(self._job) as observer:
+            return Stored.in_job(observer).model is not None
 
     def _carry_out_again(self, run):
         self._run, self._results = run, []
