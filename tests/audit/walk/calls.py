@@ -5,6 +5,8 @@ import random
 import signal
 import sys
 import threading
+import time
+from contextlib import suppress
 from pathlib import Path
 from time import monotonic as now
 from types import SimpleNamespace
@@ -18,6 +20,7 @@ JOB, ROLE, NUMBER = "workers", sys.argv[1], int(sys.argv[2])
 OPTIONS = SimpleNamespace(**json.loads(Path("options.json").read_text()))
 AUDITED = np.arange(12)
 HUSH = Path("hush")  # While it exists, workers pause, so that readers get the same version.
+FILE_PASS = Path("file-pass")  # It has the epoch of the latest pass over files.
 log = Writer(f"{ROLE}{NUMBER}")
 stop = threading.Event()
 signal.signal(signal.SIGTERM, lambda *_: stop.set())
@@ -50,6 +53,18 @@ def patiently(name, call, may_be_short=True):
                 log("timeout", op=name, t0=began, limit=limit, msg=str(error)[:200])
             if stop.is_set() and name == "barrier":
                 raise Quit from error
+
+
+def pause_if_hushed(worker):
+    if HUSH.exists():
+        with suppress(paceline.Unavailable), worker.paused(2):
+            while HUSH.exists() and not stop.is_set():
+                time.sleep(0.05)
+
+
+def publish(path, number):
+    (own := Path(f"{path}-{ROLE}{NUMBER}")).write_text(str(number))
+    own.rename(path)
 
 
 def skewed_keys():

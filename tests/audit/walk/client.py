@@ -3,6 +3,7 @@
 import os
 import traceback
 
+import crowd
 import readers
 import steering
 import worker
@@ -11,8 +12,10 @@ from calls import NUMBER, ROLE, log
 ROLES = {
     "declare": worker.declare,
     "worker": lambda: worker.Worker(NUMBER).run(),
+    "crowd": crowd.run,
     "observer": readers.observe,
     "follower": readers.follow,
+    "gated": readers.follow_promoted,
     "final": readers.read_final,
     "operator": lambda: steering.Operator().run(),
 }

@@ -1,11 +1,14 @@
 """The faults. At most one host's disk is lost at a time, so every saved step must survive."""
 
+import collections
 import contextlib
 import fcntl
 import os
+import random
 import re
 import signal
 import subprocess
+import threading
 import time
 from functools import partial
 from pathlib import Path
@@ -24,6 +27,7 @@ KINDS = [
     *("cut_host", "cut_machine", "cut_links", "cut_node", "one_way_in", "one_way_out", "split"),
     *("lossy", "slow_link", "resets"),
 ]
+PAUSES, PAUSING = collections.Counter(), threading.Lock()
 
 
 def try_sh(command):
@@ -37,13 +41,23 @@ def send(number, pids):
 
 
 def pause(pids):
-    send(signal.SIGSTOP, pids)
-    return partial(send, signal.SIGCONT, pids)
+    """Gives a function that ends it. A process wakes once all of its pauses have ended."""
+
+    def wake():
+        with PAUSING:
+            PAUSES.subtract(pids)
+            send(signal.SIGCONT, [pid for pid in pids if not PAUSES[pid]])
+
+    with PAUSING:
+        PAUSES.update(pids)
+        send(signal.SIGSTOP, pids)
+    return wake
 
 
 class Hosts(Rig):
     def __init__(self, options):
         self.ext4, spares = options.ext4, options.spare_hosts
+        self.lost = []
         self.has_spares = bool(spares) or "spares" in options.init
         self.has_successors = self.has_spares or bool(options.reshards)
         super().__init__(options.servers + spares, 3, init=options.init, disk="1g", spares=spares)
@@ -51,6 +65,8 @@ class Hosts(Rig):
 
     def well(self):
         status = self.status()
+        if self.lost and "go-on" in status.get("waiting_for", ""):  # As the runbook says.
+            self.cli("go-on", *(it for host in self.lost for it in ("--without", self.ip[host])))
         states = {node["state"] for node in status.get("nodes", [])}
         return status.get("can_commit") and states <= {"ok", "retired"}
 
@@ -170,6 +186,17 @@ class Faults:
     def pause_node(self, role):
         return pause(self.pids(self.node(role)))
 
+    def stutter(self):
+        """One primary after another loses its core in spells, so that waves go on without it."""
+        while True:
+            nodes = [it for it in self.status["nodes"] if it["role"] == "replica" and it["leader"]]
+            pids = self.pids(random.choice(nodes)) if nodes else []
+            for _ in range(20):
+                wake = pause(pids)
+                time.sleep(random.uniform(0.02, 0.15))
+                wake()
+                time.sleep(random.uniform(0.02, 0.15))
+
     def kill_host(self):
         self.hosts.off(host := self.random.choice(self.hosts.servers))
         if not self.has_lost_disk:
@@ -229,6 +256,7 @@ class Faults:
         unused = set(self.hosts.spares).intersection(self.hosts.servers) - used
         if unused and (host := self.take_disk(cuts_power=False, among=used)):
             self.hosts.servers.remove(host)
+            self.hosts.lost.append(host)
             self.note("lost", host=host)
 
     def old_disk(self):

@@ -3,12 +3,13 @@
 import bisect
 import collections
 import itertools
-import math
 import sys
 
 import judge_options
 import record
 from history import LANES, History, steps_in
+from judge_barriers import barriers, meetings
+from judge_gates import excluded, exclusions, promotions
 from judge_reads import Reads
 
 ALARMS = {
@@ -73,6 +74,9 @@ def items(history):
                 history.counts["loops ended"] += 1
                 trained = sources[end["source"]].items()
                 done = {item for item, its in trained if any(it[1] < end["t"] for it in its)}
+                for command, source, kept_out in excluded(history):
+                    if source == end["source"] and command["t0"] < end["t"]:
+                        done |= kept_out
                 if missing := sorted(set(range(end["n"])) - done):
                     yield "a loop ended with an item untrained", who, end, missing[:9]
 
@@ -93,6 +97,38 @@ def assignments(history):
                 yield "a refused assign is applied", lane, look
 
 
+def extras(history):
+    (final,) = history.of("final0", "extras")
+    held = dict(zip(final["keys"], final["counts"], strict=True))
+    for _, step in history.every("extra"):
+        history.counts[f"steps of the crowd {step['state']}"] += 1
+        count, is_saved = held.get(step["key"], 0), step["state"] == "saved"
+        if count != is_saved and (count or step["era"] == history.eras[-1]):
+            yield "P1/P3 a step of the crowd is not applied as its ticket says", step, count
+
+
+def dial(history):
+    """A step reads no value that its worker has overwritten, or seen a rank at a barrier do so."""
+    ended, done = {0: 0}, [[] for _ in LANES]
+    for lane in LANES:
+        begun = {it["n"]: it for it in history.of(f"worker{lane}", "assign0")}
+        for end in history.of(f"worker{lane}", "assign1"):
+            ended[end["n"] * len(LANES) + lane] = end["t"]
+            if end["era"] == begun[end["n"]]["era"]:
+                done[lane].append(dict(end, t0=begun[end["n"]]["t"]))
+    known = {f"worker{lane}": list(done[lane]) for lane in LANES}
+    for who, passed, lane, came in meetings(history):
+        known[who] += [dict(it, t=passed["t"]) for it in done[lane] if it["t"] < came][-1:]
+    for who, read in history.every("read"):
+        later = (history.spans[era][0] for era in history.eras if era > read["era"])
+        if read["coarse"] or any(began < read["t"] for began in later):
+            continue
+        due = (it["t0"] for it in known[who] if it["t"] < read["t0"] and it["era"] == read["era"])
+        newest = max(due, default=0)
+        if any(ended.get(value, newest) < newest for value in read["dial"]):
+            yield "a step reads what an assign has overwritten", who, read
+
+
 def table_options(history):
     erasures = [dict(it, era=history.era_at(it["v"])) for it in history.of("operator0", "erase")]
     pushes = {
@@ -109,7 +145,7 @@ def table_options(history):
     moves = [dict(it, done=True) for it in history.of("faults0", "reshard1")]
     (start,) = history.of("declare0", "declared")
     return judge_options.judge(
-        looks, pushes, erasures, origins, counts, old_rows=start["old_rows"], reshards=moves
+        looks, pushes, erasures, origins, counts, sizes=start, reshards=moves
     )
 
 
@@ -129,8 +165,11 @@ def reshards(history):
 
 def gate(history):
     begins = history.every("begin")
+    crowd = [it for _, it in history.every("extra") if it["state"] == "saved"]
     for era, lines in history.lines.items():
-        saved = sorted((it["clock"], it["t"]) for line in lines for it in line if it["saved"])
+        saved = [(it["clock"], it["t"]) for line in lines for it in line if it["saved"]]
+        saved += [(it["clock"], it["pushed"]) for it in crowd if it["era"] == era]
+        saved.sort()
         pushed = [0, *itertools.accumulate((time for _, time in saved), max)]
         for who, begin in begins:
             if begin["era"] == era and begin["bound"] is not None:
@@ -180,44 +219,6 @@ def status(history):
             yield "status counts too few examples", command
 
 
-def spells_at_barriers(history, lane):
-    """A rank counts from a call that returned until it leaves, ends or is declared dead."""
-    who, since = f"worker{lane}", None
-    is_hasty = any(
-        "idle_timeout" in it["text"] for it in history.events
-    )  # A nap passes for a hang.
-    deaths = [it for it in history.events if it["kind"] == "death"]
-    deaths = [it for it in deaths if it["text"].startswith(f"w{lane} ")]
-    deaths = [it["t"] for it in deaths if "silent" in it["text"] or is_hasty]
-    exits = [it["t"] for it in history.of("faults0", "exit") if it["who"] == who]
-    for before, entry in itertools.pairwise([*history.records.get(who, []), {"k": "join"}]):
-        if entry["k"] == "passed" and since is None:
-            since = entry["t"]
-        if entry["k"] in ("unname", "join") and since is not None:
-            until = (
-                entry["t"]
-                if entry["k"] == "unname"
-                else min(before["t"], entry.get("t0", math.inf))
-            )
-            if not any(since < time < until for time in exits):
-                yield since, min([until, *(time - 1 for time in deaths if time > since - 15)])
-            since = None
-
-
-def barriers(history):
-    passes, reaches = history.every("passed"), history.every("reach")
-    history.counts["barriers passed"] = len(passes)
-    for lane in LANES:
-        own = history.of(f"worker{lane}", "reach")
-        for since, until in spells_at_barriers(history, lane):
-            begun = max(it["n"] for _, it in reaches if it["t"] < since + 0.5)
-            for who, passed in passes:
-                if since < passed["t0"] - 0.5 and passed["t"] < until:
-                    reached = max(it["n"] for it in own if it["t"] < passed["t"])
-                    if max(reached, begun) < passed["n"]:
-                        yield "a barrier opened without a rank", who, passed, lane, since
-
-
 def outages(history):
     timeouts, freezes = history.every("timeout"), history.of("faults0", "frozen")
     history.counts["timeouts"] = len(timeouts)
@@ -239,7 +240,7 @@ def outages(history):
 
 
 RULES = steps, items, assignments, table_options, gate, modes_and_rates, status, barriers, outages
-RULES += (reshards,)
+RULES += (reshards, extras, dial, exclusions, promotions)
 
 
 def judged(records):

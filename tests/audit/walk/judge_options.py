@@ -1,6 +1,9 @@
 """Judges what options.py records. It uses no code of the product."""
 
 import collections
+import functools
+
+import numpy as np
 
 CLAMP, MAX_NORM = (-0.5, 0.25), 2.3
 MAX_ROWS, PER_STEP, FLOOD = 6000, 8, 30_000
@@ -21,6 +24,16 @@ def old_rows_of(step, count):
 
 def weight(key):
     return (key - OLD) * 40503 % 65521 + 1
+
+
+def warm_rows_of(step, count):
+    """Of the table `warm`. Its rows are in a tenth of the steps, or in all, or in between."""
+    return np.flatnonzero(np.random.default_rng(step).random(count) < np.linspace(0.1, 1, count))
+
+
+@functools.cache
+def warm_weight(step, count):
+    return int(weight(warm_rows_of(step, count)).sum())
 
 
 def within_limits(extremes, slack):
@@ -51,6 +64,11 @@ def wrong_old_rows(seen, steps, count):
     total = sum(weight(key) for step in steps for key in old_rows_of(step, count))
     if seen["old"] != [count, total]:
         yield "a large table is not the sum of its steps", seen["old"], count, total
+
+
+def wrong_warm_rows(seen, steps, count):
+    if seen["warm"][0] != (total := sum(warm_weight(step, count) for step in steps)):
+        yield "hot and cold rows are not the sum of their steps", seen["warm"], total
 
 
 def wrong_sizes(seen, steps):
@@ -94,7 +112,7 @@ def may_lie_between(erasure, *looks):
     return has_begun and (not erasure["done"] or erasure["t"] > min(it["t0"] for it in looks))
 
 
-def judge(looks, pushes, erasures, origins, counts, *, old_rows, reshards):
+def judge(looks, pushes, erasures, origins, counts, *, sizes, reshards):
     """Yields a rule and its details for each breach.
 
     Each look has its `era` and its `held` steps. `origins` has the look that began each era.
@@ -109,7 +127,8 @@ def judge(looks, pushes, erasures, origins, counts, *, old_rows, reshards):
             had -= set(origin["options"]["gone"])
         mine = [it for it in erasures if it["era"] == look["era"]]
         wrong = [*wrong_steps(seen, steps), *wrong_sizes(seen, steps)]
-        wrong += wrong_old_rows(seen, steps, old_rows)
+        wrong += wrong_old_rows(seen, steps, sizes["old_rows"])
+        wrong += wrong_warm_rows(seen, steps, sizes["warm_rows"])
         wrong += wrong_erasures(look, steps, mine, had)
         for rule, *details in wrong:
             yield rule, look["kind"], look["v"], look["t0"], *details

@@ -8,6 +8,7 @@ import math
 from typing import NamedTuple
 
 from history import LANES, steps_in
+from judge_barriers import meetings
 from judge_options import within_limits
 from record import WORKERS, token
 
@@ -36,6 +37,9 @@ class Reads:
         self.history, self.track = history, functools.cache(self.track)
         self.times = [[step["t"] for step in it.values()] for it in history.pushes]
         self.versions, self.floors = collections.defaultdict(list), collections.defaultdict(list)
+        self.met = collections.defaultdict(list)
+        for who, passed, lane, came in meetings(history):
+            self.met[who, lane].append((passed["t"], came))
 
     def judge(self):
         for lane in LANES:
@@ -90,6 +94,9 @@ class Reads:
         below = bisect.bisect_left(track.clocks, read["min"])
         yield "P2 a read lacks a step below its min_clock", below
         acked = bisect.bisect_left(track.acked, read["t0"])
+        met = (came for passed, came in self.met[f"worker{reader}", lane] if passed < read["t0"])
+        before = bisect.bisect(track.steps, max(met, default=0), key=lambda step: step["t"])
+        yield "a read lacks a step from before a barrier", min(before, len(track.clocks))
         if reader == lane:
             yield "P2 a read lacks its own acknowledged step", acked
         elif reader is None:

@@ -10,6 +10,7 @@ import random
 import shutil
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -19,8 +20,7 @@ from faults import AFTERSHOCKS, KINDS, Faults, Hosts
 from record import WORKERS
 from resharding import Resharder
 
-NAMES = [f"worker{lane}" for lane in range(WORKERS)]
-READERS = ["observer0", "follower0"]
+READERS = ["observer0", "observer1", "follower0", "gated0"]
 MODES = ["lockstep", "lockstep", "async", "1", "3", "8", "auto", "auto:1-4"]
 
 
@@ -31,7 +31,9 @@ class Run:
         os.mkdir("rec")
         Path("options.json").write_text(json.dumps(vars(options), default=str))
         self.note, self.events = record.Writer("faults0"), set()
-        self.faults = Faults(self.hosts, self.random, self.note, NAMES, READERS)
+        self.roles = ["worker"] * WORKERS + ["crowd"] * (3 if options.crowd else 0)
+        self.workers = [f"{role}{lane}" for lane, role in enumerate(self.roles)]
+        self.faults = Faults(self.hosts, self.random, self.note, self.workers, READERS)
 
     def start_client(self, host, role, number=0):
         program = Path(__file__).with_name("client.py")
@@ -41,12 +43,16 @@ class Run:
         if self.options.set:
             self.hosts.cli("set", *self.options.set)
         self.start_client("m0", "declare").wait()
-        for lane in range(WORKERS):
-            self.start_client(self.hosts.machines[lane % 3], "worker", lane)
-        for host, role in ("m0", "observer"), ("m1", "follower"), ("op", "operator"):
+        for lane, role in enumerate(self.roles):
+            self.start_client(self.hosts.machines[lane % 3], role, lane)
+        for host, role in ("m0", "observer"), ("m1", "follower"), ("m2", "gated"):
             self.start_client(host, role)
+        self.start_client("m2", "observer", 1)
+        self.start_client("op", "operator")
         time.sleep(2)
         self.faults.status = self.hosts.status()
+        if self.options.stutter:
+            threading.Thread(target=self.faults.stutter, daemon=True).start()
         for host in self.hosts.servers:
             self.hosts.copy_disk(host)
         self.resharder = Resharder(self.hosts, self.options.reshards, self.note)
@@ -55,7 +61,7 @@ class Run:
 
     def heal(self):
         self.hosts.heal()
-        for name in [*NAMES, "operator0", *READERS, *self.hosts.servers]:
+        for name in [*self.workers, "operator0", *READERS, *self.hosts.servers]:
             if (code := self.hosts.procs[name].poll()) is not None:
                 self.note("exit", who=name, rc=code)
                 self.hosts.again(name)
@@ -118,7 +124,7 @@ class Run:
         self.hosts.until(self.hosts.well, 60)
         time.sleep(2)
         self.stop(["operator0"])
-        self.stop(NAMES + READERS)
+        self.stop(self.workers + READERS)
         self.start_client("m0", "final").wait()
         self.note_events()
         shutil.copytree("rec", self.options.out)
@@ -141,12 +147,16 @@ def main():
     option("--spare-hosts", type=int, default=0, help="give it with --set replace_timeout=8")
     option("--reshards", type=int, nargs="*", default=[], help="shard counts to move among")
     option("--old-rows", type=int, default=60_000, help="3 shards of these make a large table")
+    option("--warm-rows", type=int, default=0, help="3000 of these outweigh the hot rows' budget")
+    option("--crowd", type=int, default=0, help="more workers, with light steps. 66 make a crowd")
+    option("--stutter", action="store_true", help="a primary is always late. Give it 8 shards")
     option("--init", default="--shards 3", help="options of `paceline init`")
     option("--set", nargs="*", default=[], help="settings of the job")
     option("--modes", nargs="+", default=MODES)
     option("--rollbacks", action="store_true")
     option("--clip", type=float, help="a clip_norm, which must be too high to take effect")
     option("--repeats", type=int, default=576, help="sizes dense tables. A multiple of the shards")
+    option("--assigns", type=float, default=1, help="scales how often a worker assigns")
     option("--pace", type=float, default=0.03, help="a step's seconds")
     option("--without", nargs="*", default=[], help="features, as uses() names them")
     options = parser.parse_args()

@@ -17,6 +17,7 @@ from judge_options import (
     PER_STEP,
     old_rows_of,
     step_id,
+    warm_rows_of,
     weight,
 )
 
@@ -27,7 +28,7 @@ WIDTH = 64
 TOWER = 8192
 GONE_WIDTH = 16
 CONSTRAINED = {"fenced": NOISY_KEYS[:40], "fenced_tower": None}
-ROUNDED = ("rough", "rough_tower", "fenced", "churn")
+ROUNDED = ("rough", "rough_tower", "fenced", "churn", "warm")
 # Each moves a weight by exactly its gradient, since no square adds to such an accumulator.
 EXACT_OPTIMIZERS = (
     ("optimizer=SGD", "lr=1"),
@@ -48,6 +49,7 @@ def declare(worker):
     worker.assign({"gone": (old, np.zeros((len(old), GONE_WIDTH)))})
     worker.sparse("flood", 1, max_rows=6 * FLOOD)
     worker.sparse("rough", WIDTH, **exact)
+    worker.sparse("warm", WIDTH, **exact)
     worker.dense("rough_tower", TOWER, **exact)
     worker.sparse("fenced", WIDTH, average=0.9, **limits)
     worker.dense("fenced_tower", TOWER, shape=(TOWER // WIDTH, WIDTH), **limits)
@@ -81,6 +83,8 @@ def updates(lane, seq):
         "fenced_tower": noise.normal(size=TOWER),
         "churn": (noise.integers(300, size=30), noise.normal(size=(30, 8))),
     }
+    if len(warm := warm_rows_of(name, OPTIONS.warm_rows)):
+        pushed["warm"] = warm, np.full((len(warm), WIDTH), -1, np.float32)
     if random.random() < 0.004:
         pushed["flood"] = name * FLOOD + np.arange(FLOOD), np.ones(FLOOD)
     return pushed
@@ -94,7 +98,7 @@ def extremes(read):
 
 def summary(model, **wait):
     """What the judge needs of one whole version."""
-    sparse = ("sized", "packed", "gone", "flood", "rough", "fenced", "churn")
+    sparse = ("sized", "packed", "gone", "flood", "rough", "fenced", "churn", "warm")
     keys = {name: model.keys(name, **wait) for name in sparse}
     read = model.read(keys | {"rough_tower": None, "fenced_tower": None}, **wait)
     digests = {
@@ -113,11 +117,14 @@ def summary(model, **wait):
     odd += ["gone"] * bool((read["gone"][~is_old] != 1).any() or (old != old[:, :1]).any())
     odd += ["packed"] * bool((read["packed"] != packed).any())
     odd += ["churn"] * bool((read["churn"].view(np.uint32) & 0xFFFF).any())
+    warm = np.rint(read["warm"].mean(axis=1)).astype(np.int64)
+    noise = np.abs(read["warm"] - warm[:, None]).max(initial=0)
     floods, counts = np.unique(keys["flood"] // FLOOD, return_counts=True)
     return {
         **{name: keys[name].tolist() for name in ("sized", "packed", "gone", "rough")},
         "floods": list(zip(floods.tolist(), counts.tolist(), strict=True)),
         "old": [len(old), int(weight(old_keys) @ old[:, 0].astype(np.int64))],
+        "warm": [int(weight(keys["warm"].astype(np.int64)) @ warm), float(noise)],
         "churn": len(keys["churn"]),
         "errors": [float(f"{error:.2g}") for error in errors],
         "tower": [float(steps), float(np.abs(tower - steps * PATTERN).max())],

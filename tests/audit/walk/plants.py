@@ -40,6 +40,9 @@ class Forgery:
 
         return self.late("read", test=fits, previewed=False)
 
+    def command(self, verb):
+        return self.late("cli", "operator0", lambda it: it["args"][0] == verb and it["out"])
+
     def marks(self):
         return self.read()["cells"][0][1]
 
@@ -257,6 +260,53 @@ def reshard_has_not_moved(it):
 @found_by("a reshard never ended")
 def reshard_hangs(it):
     it.records["faults0"].append({"k": "reshard0", "t": 0, "before": 3, "wanted": 2})
+
+
+@found_by("from before a barrier")
+def stale_after_barrier(it):
+    for read in it.each("read", "worker0"):
+        if read["cells"] and read["cells"][0][0] == "audit":
+            read["cells"][0][1][2:] = [0] * (2 * WORKERS - 2)
+
+
+@found_by("an assign has overwritten")
+def stale_after_assign(it):
+    assigned = it.each("assign1", "worker0")[0]["t"]
+    it.late("read", test=lambda read: read["t0"] > assigned and read["dial"])["dial"].append(0)
+
+
+@found_by("a step of the crowd")
+def crowd_loses_a_step(it):
+    step = {"k": "extra", "t": 0, "state": "saved", "key": 1, "era": 0, "clock": 0, "pushed": 0}
+    it.records["crowd99"] = [step]
+
+
+@found_by("hot and cold rows")
+def warm_row_is_lost(it):
+    it.options["warm"][0] -= weight(5)
+
+
+@found_by("an excluded file is trained")
+def exclusion_is_ignored(it):
+    words, report = ["exclude", "e1", "files/2.txt"], {"excluded": ["files/2.txt"]}
+    it.records["operator0"].append({"k": "cli", "t0": 0, "t": 0, "args": words, "out": report})
+
+
+@found_by("an exclusion is forgotten")
+def exclusion_is_lost(it):
+    it.command("exclude")["out"]["excluded"] = []
+
+
+@found_by("what is not promoted")
+def gate_is_open(it):
+    it.late("served", "gated0")["digests"]["fenced"] = ""
+
+
+@found_by("another promotion")
+def promotion_is_lost(it):
+    report = {"can_commit": True, "examples": 1 << 40, "promoted": None}
+    status = {"k": "cli", "t0": it.final["t"], "t": it.final["t"], "args": ["status"]}
+    it.records["operator0"].append(status | {"out": report})
 
 
 @found_by("two copies differ")

@@ -7,7 +7,7 @@ from time import monotonic as now
 
 import numpy as np
 import options
-from calls import AUDITED, HUSH, JOB, chance, described, log, skewed_keys, stop
+from calls import AUDITED, HUSH, JOB, NUMBER, chance, described, log, skewed_keys, stop
 from record import KEYS, WORKERS
 
 import paceline
@@ -42,17 +42,18 @@ def through_outages():
 
 
 def observe():
-    observer = paceline.observe(JOB)
-    while not stop.wait(0.08):
+    """The second observer idles for so long that it rests, if the fleet is a crowd."""
+    observer, idles = paceline.observe(JOB), NUMBER == 1
+    while not stop.wait(random.uniform(1, 3) if idles else 0.08):
         began = now()
         with through_outages():
-            if chance(0.9):
+            if chance(0.7 if idles else 0.9):
                 look("observe", observer, began, timeout=random.choice([2, 2, 0.004]))
                 continue
             with observer.snapshot(timeout=2) as snapshot:
                 taken = now()
                 for _ in range(2):
-                    time.sleep(random.random())
+                    time.sleep(random.random() * (6 if idles else 1))
                     look("snapshot", snapshot, began, taken, is_full=chance(0.1), timeout=2)
 
 
@@ -69,7 +70,21 @@ def follow():
                 look("wait" if waits else "latest", model, began, taken, is_full=is_full)
 
 
+def follow_promoted():
+    follower = None
+    while not stop.wait(0.5):
+        with through_outages():
+            follower = follower or paceline.follow(JOB, promoted=True, timeout=5)
+            began, waits = now(), chance(0.5)
+            began -= 0 if waits else follower.staleness
+            with follower.wait(2) if waits else follower.latest() as model:
+                log("served", t0=began, v=model.version, digests=options.summary(model)["digests"])
+
+
 def read_final():
     began = now()
     with paceline.observe(JOB).snapshot(timeout=60) as snapshot:
+        keys = snapshot.keys("crowd", timeout=60)
+        counts = snapshot.read({"crowd": keys}, timeout=60)["crowd"][:, 0]
+        log("extras", keys=keys.tolist(), counts=counts.tolist())
         look("final", snapshot, began, is_full=True, timeout=60)

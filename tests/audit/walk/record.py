@@ -9,7 +9,7 @@ import os
 import time
 from pathlib import Path
 
-WORKERS, ITEMS, KEYS = 8, 1500, 24
+WORKERS, ITEMS, FILES, KEYS = 8, 1500, 5, 24
 
 
 def token(lane, seq):

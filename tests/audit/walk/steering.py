@@ -8,10 +8,10 @@ from pathlib import Path
 from time import monotonic as now
 
 import options
-from calls import HUSH, JOB, OPTIONS, chance, log, stop
+from calls import FILE_PASS, HUSH, JOB, OPTIONS, chance, log, stop
 from judge_options import OLD
 from readers import look, through_outages
-from record import WORKERS
+from record import FILES, WORKERS
 
 import paceline
 
@@ -30,6 +30,8 @@ WEIGHTS = {
     "erase_busy": 8,
     "replace_optimizer": 12,
     "hush": 6,
+    "promote": 8,
+    "exclude": 6,
 }
 
 
@@ -44,7 +46,7 @@ def command(*words, kill_after=0):
     printed, errors = process.communicate()
     report = json.loads(printed) if process.returncode == 0 else None
     if report and words == ("status",):
-        report = {key: report[key] for key in ("version", "examples", "can_commit")}
+        report = {key: report[key] for key in ("version", "examples", "can_commit", "promoted")}
     log("cli", args=words, t0=began, out=report, err=errors[-200:])
     return report
 
@@ -52,6 +54,7 @@ def command(*words, kill_after=0):
 class Operator:
     def __init__(self):
         self.checkpoints, self.exports, self.erased = [], [], set()
+        self.exported, self.narrowed = [], set()
         self.folder = Path("ops")
         self.folder.mkdir(exist_ok=True)
 
@@ -123,7 +126,19 @@ class Operator:
         if command("export", file, *(["--since", chain[-1]] if chain else [])):
             taken, self.exports = now(), [*chain, file]
             with paceline.load_export(*self.exports) as model:
-                look("export", model, began, taken, is_full=True)
+                look("export", model, began, taken, is_full=True, name=file)
+            self.exported.append(file)
+
+    def promote(self):
+        if self.exported:
+            command("promote", random.choice(self.exported))
+
+    def exclude(self):
+        """From the present pass over files, or from the next."""
+        if FILE_PASS.exists():
+            name = f"e{int(FILE_PASS.read_text()) + random.choice([0, 0, 3])}"
+            command("exclude", name, f"files/{random.randrange(1, FILES)}.txt", "--unseen")
+            self.narrowed.add(name)
 
     def roll_back(self):
         kept = [str(path) for path in self.checkpoints[-2:] if path.exists()]
@@ -137,6 +152,8 @@ class Operator:
             time.sleep(0.2)
         log("rollback1", name=path, version=status["version"])
         self.snapshot()
+        for name in sorted(self.narrowed)[-3:]:
+            command("exclude", name)
 
     def hush(self):
         HUSH.touch()

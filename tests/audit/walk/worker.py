@@ -13,7 +13,7 @@ import numpy as np
 import options
 from calls import (
     AUDITED,
-    HUSH,
+    FILE_PASS,
     JOB,
     OPTIONS,
     Quit,
@@ -21,36 +21,41 @@ from calls import (
     described,
     log,
     patiently,
+    pause_if_hushed,
+    publish,
     skewed_keys,
     stop,
     uses,
 )
 from judge_options import step_id
-from record import ITEMS, WORKERS, token
+from record import FILES, ITEMS, WORKERS, token
 
 import paceline
 from paceline import RolledBack, StepDropped, Unavailable
 
 COLUMNS = 2 * WORKERS
 WINDOW = int(dict(setting.split("=") for setting in OPTIONS.set).get("window", 4))
+EXAMPLES = 2048 if OPTIONS.warm_rows else 1  # Only a large step can tell warm rows from hot ones.
 ADDITIVE = ("audit", "marks", "hot", "bits", "sized", "packed")
 
 
 def declare():
     os.mkdir("files")
-    for number, items in enumerate(np.array_split(np.arange(ITEMS), 5)):
+    for number, items in enumerate(np.array_split(np.arange(ITEMS), FILES)):
         np.savetxt(path := f"files/{number}.txt", items, "%d")
         os.utime(path, (1e9, 1e9))
     exact = {"optimizer": paceline.SGD(lr=1.0), "age_aware": False}
     with paceline.connect(JOB, "setup") as worker:
         for name, dim in ("audit", COLUMNS), ("hot", COLUMNS), ("bits", 1), ("reg", 1):
             worker.sparse(name, dim)
+        worker.sparse("crowd", 1)
         worker.sparse("emb", COLUMNS, **exact)
         worker.sparse("rated", 1, **exact)
         worker.dense("marks", OPTIONS.repeats * COLUMNS)
         worker.dense("tower", OPTIONS.repeats * COLUMNS, **exact)
+        worker.dense("dial", OPTIONS.repeats, **exact)  # Steps push zeros, so previews have it.
         options.declare(worker)
-    log("declared", old_rows=OPTIONS.old_rows)
+    log("declared", old_rows=OPTIONS.old_rows, warm_rows=OPTIONS.warm_rows)
 
 
 class Tickets:
@@ -87,6 +92,7 @@ class Habits:
 
     def __init__(self):
         all_preview = int(now() / 15) % 2 == 0  # Previews are granted only while most workers ask.
+        all_preview |= not uses("exact_reads")
         self.is_plain = uses("plain", 0.35)
         styles = ["preview"] if all_preview else ["plain", "cached", "cached", "preview"]
         self.style = random.choice(styles)
@@ -101,7 +107,7 @@ class Habits:
         return not self.is_plain and uses(feature, odds)
 
     def queries(self):
-        every = {"audit": AUDITED, "marks": None, "tower": None}
+        every = {"audit": AUDITED, "marks": None, "tower": None, "dial": None}
         every |= {"hot": skewed_keys(), "emb": skewed_keys()}
         chosen = {name: keys for name, keys in every.items() if not self.strays("fewer", 0.3)}
         chosen |= {} if self.strays("fewer", 0.5) else options.CONSTRAINED
@@ -191,6 +197,7 @@ class Worker:
         epoch, name = self.epoch, f"e{self.epoch}"
         if epoch % 3 == 1 and uses("files"):
             shared = paceline.FilePass(name, "files", 4, shuffle=epoch)
+            publish(FILE_PASS, epoch)
         else:
             batch, shuffle = random.choice([3, 4]), epoch if epoch % 2 else None
             shared = paceline.Pass(name, ITEMS, batch, shuffle=shuffle, fingerprint="same")
@@ -205,6 +212,7 @@ class Worker:
         """Now and then it leaves a step unpushed and enters again, which must repeat the batch."""
         self.ran_out = False
         while most > 0 and not stop.is_set():
+            self.asked = now()
             if (got := patiently("begin", lambda _: next(loop, None), may_be_short=False)) is None:
                 self.ran_out = not self.worker.stopped
                 return
@@ -226,7 +234,8 @@ class Worker:
             if not micro_batches and self.habits.strays("extend", 0.1):
                 with suppress(StopIteration):
                     parts.append(patiently("extend", lambda _: loop.extend(), may_be_short=False))
-            return {"source": name, "items": [int(it) for part in parts for it in np.ravel(part)]}
+            items = [int(it) for part in parts for it in np.ravel(part)]
+            return {"source": name, "items": items, "asked": self.asked}
 
         for step, batch in self.drain(loop, most):
             self.train(step, lambda batch=batch: items_of(batch))
@@ -265,6 +274,7 @@ class Worker:
         found = described(read, queries) | {"rounded": read.rounded}
         found["coarse"] = read.previewed and OPTIONS.repeats > 3500  # A large one is in bfloat16.
         found["extremes"] = options.extremes(read) if "fenced" in queries else None
+        found["dial"] = np.unique(read["dial"]).tolist() if "dial" in queries else []
         log("read", t0=began, style=style, **about, **found)
 
     def marks(self, queries, is_light):
@@ -272,7 +282,10 @@ class Worker:
         mark, updates, touched = np.zeros(COLUMNS, np.float32), {}, []
         mark[2 * self.lane : 2 * self.lane + 2] = 1, token(self.lane, self.seq)
         for table, asked in queries.items():
-            if table in options.CONSTRAINED or (is_light and table in ("tower", "emb")):
+            if table in options.CONSTRAINED or (is_light and table in ("tower", "emb", "dial")):
+                continue
+            if table == "dial":
+                updates[table] = np.zeros(OPTIONS.repeats)
                 continue
             if asked is None:
                 updates[table] = np.tile(mark, OPTIONS.repeats)
@@ -293,7 +306,7 @@ class Worker:
         about |= {"light": is_light, "options": not is_light, "flood": "flood" in updates}
         log("push", cells=touched, **about)
         self.seq += 1
-        how = {"examples": 0 if is_light else 1, "weightless": is_light, "copy": not lends}
+        how = {"examples": 0 if is_light else EXAMPLES, "weightless": is_light, "copy": not lends}
         how |= {"cursor": b"%d" % seq, "clip_norm": OPTIONS.clip}
         scratch = {"scratch": ([seq, self.lane], [[1], [1]])} if uses("drop", 0.5) else {}
         try:
@@ -312,10 +325,8 @@ class Worker:
 
     def detour(self, in_step):
         worker, strays = self.worker, self.habits.strays
-        if not in_step and HUSH.exists():
-            with suppress(Unavailable), worker.paused(2):
-                while HUSH.exists() and not stop.is_set():
-                    time.sleep(0.05)
+        if not in_step:
+            pause_if_hushed(worker)
         if strays("pause", 0.02) and not (in_step and self.has_polled):
             with suppress(Unavailable), worker.paused(2):
                 time.sleep(random.choice([0, 0.1, 0.5]))
@@ -323,7 +334,7 @@ class Worker:
             self.barrier()
         if strays("nap", 0.004):
             time.sleep(random.choice([0.3, 0.8, 3]))
-        if strays("assign", 0.01):
+        if strays("assign", 0.01 * OPTIONS.assigns):
             self.assign()
         if strays("stop", 0.0005):
             name = str(now())
@@ -345,12 +356,12 @@ class Worker:
             return
         log("passed", n=number, t0=began)
         self.barrier_number, self.is_at_barriers, self.has_polled = number, True, False
-        (own := Path(f"barrier{self.lane}")).write_text(str(number))
-        own.rename(latest)
+        publish(latest, number)
 
     def assign(self):
         self.assigned += 1
         rows = {"reg": (self.lane * 8 + np.arange(8), np.full((8, 1), self.assigned))}
+        rows["dial"] = np.full(OPTIONS.repeats, self.assigned * WORKERS + self.lane)
         log("assign0", n=self.assigned, era=self.worker.rolled_back_at)
         try:
             if chance(0.7):
