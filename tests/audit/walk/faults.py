@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import fcntl
+import itertools
 import os
 import random
 import re
@@ -69,6 +70,12 @@ class Hosts(Rig):
             self.cli("go-on", *(it for host in self.lost for it in ("--without", self.ip[host])))
         states = {node["state"] for node in status.get("nodes", [])}
         return status.get("can_commit") and states <= {"ok", "retired"}
+
+    def best_spread(self):
+        """As many living servers as the job began with, over all zones, and the spares last."""
+        zones = [[it for it in self.servers if int(it[1:]) % 3 == zone] for zone in range(3)]
+        in_turn = itertools.chain(*itertools.zip_longest(*zones))
+        return list(filter(None, in_turn))[: self.in_use]
 
     def start(self, host):
         if self.ext4 and not os.path.exists(f"{host}.img"):

@@ -62,6 +62,10 @@ class History:
         for fate in self.of(who, "fate"):
             acked = fate["t"] if fate["state"] == "saved" else math.inf
             pushes[fate["seq"]].update(state=fate["state"], acked=acked)
+        first_tries = {}
+        for seq, step in pushes.items():  # A list's batch that comes again keeps its cursor.
+            batch = (step["source"], *step["items"]) if step.get("source", " ")[0] == "l" else seq
+            step["cursor"] = first_tries.setdefault(batch, seq)
         self.counts.update(f"steps {it['state'] or 'unknown'}" for it in pushes.values())
         return pushes
 
@@ -96,7 +100,7 @@ class History:
                 else:
                     join = next((it for it in joins if it["seq"] > seq), None)
                     is_known = join and join["era"] == step["era"]
-                    step["saved"] = seq <= join["cursor"] if is_known else None
+                    step["saved"] = step["cursor"] <= join["cursor"] if is_known else None
         self.lines = {era: [self.line(era, lane) for lane in LANES] for era in self.eras}
 
     def line(self, era, lane):

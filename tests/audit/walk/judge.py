@@ -47,10 +47,8 @@ def steps(history):
                 if earlier["clock"] >= later["clock"]:
                     yield "P1 a name's clocks do not rise", lane, earlier, later
         for join in history.of(f"worker{lane}", "join"):
-            before = (
-                it["seq"] for it in history.lines[join["era"]][lane] if it["seq"] < join["seq"]
-            )
-            if join["cursor"] != max(before, default=-1):
+            before = [it for it in history.lines[join["era"]][lane] if it["seq"] < join["seq"]]
+            if join["cursor"] != (before[-1]["cursor"] if before else -1):
                 yield "the cursor is not the last saved step's", lane, join
     for look in history.looks:
         keys = look.get("bits", [])

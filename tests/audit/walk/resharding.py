@@ -44,7 +44,7 @@ class Resharder(threading.Thread):
         """Gives the number of shards that the last command has reported."""
         self.deadline = time.monotonic() + PATIENCE
         self.delete_old_folders()
-        listed = self.hosts.servers[: self.hosts.in_use]
+        listed = self.hosts.best_spread()
         self.hosts.list_hosts("next.txt", listed)
         self.insist(wanted, "--prepare", "--hosts", "next.txt")
         self.hand_out_folders()

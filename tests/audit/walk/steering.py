@@ -134,11 +134,9 @@ class Operator:
             command("promote", random.choice(self.exported))
 
     def exclude(self):
-        """From the present pass over files, or from the next."""
-        if FILE_PASS.exists():
-            name = f"e{int(FILE_PASS.read_text()) + random.choice([0, 0, 3])}"
-            command("exclude", name, f"files/{random.randrange(1, FILES)}.txt", "--unseen")
-            self.narrowed.add(name)
+        name = f"e{FILE_PASS.read_text()}"
+        command("exclude", name, f"files/{random.randrange(1, FILES)}.txt")
+        self.narrowed.add(name)
 
     def roll_back(self):
         kept = [str(path) for path in self.checkpoints[-2:] if path.exists()]

@@ -41,6 +41,7 @@ ADDITIVE = ("audit", "marks", "hot", "bits", "sized", "packed")
 
 def declare():
     os.mkdir("files")
+    publish(FILE_PASS, 1)
     for number, items in enumerate(np.array_split(np.arange(ITEMS), FILES)):
         np.savetxt(path := f"files/{number}.txt", items, "%d")
         os.utime(path, (1e9, 1e9))
