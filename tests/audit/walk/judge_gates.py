@@ -50,7 +50,9 @@ def promotions(history):
         """None stands for no promotion. A command that has failed may take effect at any time."""
         last = next((it for it in done[::-1] if it["t"] < seen["t0"]), None)
         since = last["t0"] if last else -math.inf
-        fit = [it for it in commands if it["t0"] < seen["t"] and (it["t0"] >= since or not it["out"])]
+        fit = [
+            it for it in commands if it["t0"] < seen["t"] and (it["t0"] >= since or not it["out"])
+        ]
         return [exports[it["args"][1]] for it in fit] + ([] if last else [None])
 
     served = history.of("gated0", "served")
