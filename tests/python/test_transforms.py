@@ -5,6 +5,7 @@ import os
 import signal
 
 import pytest
+from clusters import start_python
 from data_files import batches, ids_of, trained, write
 from skips import skipping
 
@@ -41,6 +42,31 @@ def test_all_processes_work_at_once(cluster, tmp_path):
 
     made = batches(cluster, "p", tmp_path / "a.parquet", 10, transform=meet, processes=4)
     assert [id for ids in made for id in ids] == list(range(400))
+
+
+CONVERTS = """
+import sys
+import paceline
+
+def imported_by_converting(batch):
+    before = set(sys.modules)
+    batch["id"].to_numpy()
+    return sorted(sys.modules.keys() - before)
+
+files = paceline.FilePass("p", sys.argv[1], 10, transform=imported_by_converting)
+with paceline.connect() as worker:
+    for step, imported in worker.steps(files):
+        print(imported)
+        step.push()
+"""
+
+
+def test_a_new_process_need_not_import_pandas_within_a_step(cluster, tmp_path):
+    """That made the first step of each loop so slow that the others gave its worker up."""
+    write(tmp_path / "a.parquet", 0, 20)
+    script = start_python("-c", CONVERTS, tmp_path / "a.parquet", job=cluster.job)
+    assert set(script.communicate()[0].splitlines()) == {"[]"}
+    assert script.returncode == 0
 
 
 def raises(error):

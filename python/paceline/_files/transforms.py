@@ -12,6 +12,7 @@ import threading
 from collections.abc import Callable, Hashable
 from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -33,6 +34,10 @@ class Transforms:
         """Between steps: a large process may take a second to fork, and a slow step is given up."""
         if self._pools is not None:
             return
+        # pyarrow imports pandas at its first conversion, in half a second. Each new process would
+        # do that within a step. If either is missing or broken, a transform that needs it says so.
+        with suppress(Exception):
+            arrow().array([0]).to_numpy()
         # They are forked, as a DataLoader's are, so the function may be a closure.
         context = multiprocessing.get_context("fork")
         pool = ProcessPoolExecutor(self._processes, context, _begin, (self._transform,))
