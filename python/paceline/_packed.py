@@ -52,10 +52,11 @@ class Packed(NamedTuple):
         """Without their values."""
         if len(parts) == 1 and not parts[0].values:
             return parts[0]
+        keyed = [each.keys for each in parts if each.keys.size] or [_NO_KEYS]
         return cls(
             list(chain.from_iterable(each.tables for each in parts)),
             list(chain.from_iterable(each.counts for each in parts)),
-            np.concatenate([_NO_KEYS, *(each.keys for each in parts)]),
+            np.concatenate(keyed) if keyed[1:] else np.ascontiguousarray(keyed[0]),
         )
 
     def places(self) -> list[Sequence[int]]:
