@@ -93,5 +93,13 @@ TEST_F(SpareMachine, TakesOverEveryRoleForGood) {
   ExpectCount(steps + 1);
 }
 
+TEST_F(SpareMachine, TheReplacedOneStaysRetiredOnceAReshardHasDroppedItsServers) {
+  Found(1);
+  ASSERT_NO_FATAL_FAILURE(Replace(0));
+  Succeed({"reshard", "3", "--prepare", "--hosts", List("next", 1, 4)});
+  Succeed({"reshard", "3"});
+  AwaitStatus("it to be retired", [&](const json& status) { return IsRetired(status, 0); });
+}
+
 }  // namespace
 }  // namespace paceline

@@ -67,7 +67,6 @@ class MachinesTest : public CliTest {
     return "";
   }
 
- private:
   std::string List(const char* name, size_t first, size_t end) const {
     std::string lines;
     for (size_t machine = first; machine < end; ++machine) lines += HostName(machine) + "\n";
@@ -75,6 +74,7 @@ class MachinesTest : public CliTest {
     return scratch() / name;
   }
 
+ private:
   const std::string subnet_ = fmt::format("127.{}.{}", 1 + RandomId() % 250, RandomId() % 250);
   size_t machines_ = 0;
   std::map<size_t, Process> hosts_;
