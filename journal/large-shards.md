@@ -56,6 +56,13 @@ Nanoseconds of CPU to apply a row, with the old and new builds running side by s
 So the byte costs the narrowest rows a fifth, since it is a cache miss of its own. A job that takes checkpoints and never exports pays that too, as a replica cannot tell the two commands apart.
 Run in turn under a load of 110, the middle line had been 95 to 105 against 110 to 117.
 
+The loop that writes those bytes now asks for each 64 rows ahead. On a busy machine, in turn, with rounds of 100,000 uniform keys among 20 million rows of width 1:
+
+| ns of CPU a row | before a checkpoint | after one | more, % |
+|---|---|---|---|
+| As it was | 85, 87, 84 | 106, 105, 107 | 24, 21, 28 |
+| Asking ahead | 84, 89, 88, 86 | 93, 91, 100, 100 | 11, 2, 13, 16 |
+
 ## Increments
 
 The command takes a checkpoint as before, but asks for the image's changes. A replica goes through its frozen rows in order, sends those of later chapters, and sums the checksum of the rest.
