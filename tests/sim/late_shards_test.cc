@@ -37,9 +37,9 @@ class LateShards : public Story {
       Resend(job_->Primary(reply.shards(0).index()), to, std::move(message), lateness_);
       return Verdict::kDrop;
     }
-    if (loses_hints_ && &to == &job_->Primary(0) && message.envelope.stage().has_hint()) {
+    if (&from == unhinted_ && &to == &job_->Primary(0) && message.envelope.stage().has_hint()) {
       message.envelope.mutable_stage()->clear_hint();
-      Resend(*std::ranges::find(job_->workers(), from.peer(), &Worker::peer), to, message, 0s);
+      Resend(*unhinted_, to, message, 0s);
       return Verdict::kDrop;
     }
     return Verdict::kPass;
@@ -75,7 +75,7 @@ class LateShards : public Story {
   uint32_t late_ = 0;
   Duration lateness_ = 30ms;
   bool resends_ = false;
-  bool loses_hints_ = false;
+  Worker* unhinted_ = nullptr;  // Its hints to shard 0 are lost.
 };
 
 TEST_F(LateShards, OneOfEightIsNotAwaitedButTwoAre) {
@@ -97,11 +97,26 @@ TEST_F(LateShards, NoneIsLeftOutWhileAllArePunctual) {
   EXPECT_LT(tally.with_older_parts, tally.steps / 10);
 }
 
-// The oracle knows which steps each read is owed.
+// Only the other host's hints make the late previews. The oracle knows what each read is owed.
 TEST_F(LateShards, APreviewThatLacksTheReadersSavedStepDoesNotStandIn) {
   StartWithLatePrimaries(1);
-  loses_hints_ = true;
-  EXPECT_GT(InNextWaves().steps, kWaves);
+  plan_.habits.host_group = 2;
+  unhinted_ = &job_->StartWorker("apart", plan_.habits);
+  EXPECT_GT(InNextWaves().with_older_parts, kWaves / 2);
+  EXPECT_GT(unhinted_->saved(), kWaves / 2);
+  Observe();
+}
+
+// The oracle then holds every part to the newest version that the reader has seen.
+TEST_F(LateShards, APreviewFromBeforeABarrierOrAnAssignmentDoesNotStandIn) {
+  StartWithLatePrimaries(1);
+  const Tally before = InNextWaves();
+  EXPECT_GT(before.with_older_parts, before.steps * 3 / 4);
+  Quiesce();
+  for (Worker& each : job_->workers()) each.habits().reads_latest = true;
+  LetWorkersGoOn();
+  const Tally after = InNextWaves();
+  EXPECT_GT(after.previews, after.steps * 3 / 4);
   Observe();
 }
 
