@@ -65,7 +65,7 @@ class Fleet:
     def __init__(self, race: Race, conditions: Conditions, device: str) -> None:
         layout = Layout(race.model)
         self._precision = torch.autocast(device, torch.bfloat16, bool(conditions.autocast))
-        self._race, self._tower = race, make_tower(race).to(device)
+        self._tower = make_tower(race).to(device)
         self._rows, self._offsets = layout.rows, layout.offsets.to(device)
 
     def _logits(self, weights: Tensor, rows: Tensor, batch: Batch) -> Tensor:
@@ -86,7 +86,7 @@ class Fleet:
         ids = distinct % self._rows
         rows = links.read_rows(ids, model[1][ids]).requires_grad_()
         logits = self._logits(links.tower(model[0]), embedding(places, rows), batch)
-        loss = self._race.loss(logits, batch[2]) * len(logits)
+        loss = log_loss(logits, batch[2]) * len(logits)
         *of_tower, of_rows = torch.autograd.grad(loss, [*self._tower.parameters(), rows])
         of_tower = links.pushed_tower(parameters_to_vector(of_tower))
         return of_tower.cpu(), ids, links.pushed_rows(ids, of_rows)

@@ -41,7 +41,7 @@ class Links:
         if bits not in ("32", "16", "8", "4", "auto"):
             raise ValueError(f"the imitation has bits of 32, 16, 8, 4 and auto, not {bits}")
         self._is_auto, self._bits = bits == "auto", 4 if bits == "auto" else int(bits)
-        self._hot, self._whitens = hot, race.whiten
+        self._hot = hot
         self.fetches_early = False
 
     def tower(self, values: Tensor) -> Tensor:
@@ -54,7 +54,7 @@ class Links:
         return self._rows(ids, rows, self.fetches_early, at_random=False)
 
     def pushed_rows(self, ids: Tensor, rows: Tensor) -> Tensor:
-        return self._rows(ids, rows, not self._whitens, at_random=True)
+        return self._rows(ids, rows, auto_takes_4=False, at_random=True)
 
     def _rows(self, ids: Tensor, rows: Tensor, auto_takes_4: bool, *, at_random: bool) -> Tensor:
         if self._bits > 8:
