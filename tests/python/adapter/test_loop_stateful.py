@@ -165,6 +165,57 @@ def test_a_restart_after_a_rollback_goes_on_at_the_checkpoint(job, tmp_path):
     assert in_job(job) == [1] * ROWS
 
 
+def train_some(model, optimizer, source, count):
+    for turn, batch in enumerate(optimizer.steps(source, name="clicks"), 1):
+        model(batch).backward()
+        optimizer.step()
+        if turn == count:
+            break
+
+
+def test_a_rollback_to_before_a_suspended_loop_loses_no_batch(job, tmp_path):
+    with trainer(job) as (model, optimizer):
+        paceline.checkpoint(tmp_path / "saved", job)
+        train_some(model, optimizer, source := Stateful(ALL), 3)
+        roll_back(job, tmp_path / "saved", optimizer.worker)
+        with pytest.raises(paceline.RolledBack, match="the beginning of"):
+            train(model, optimizer, source, name="clicks")
+    with trainer(job) as made:
+        train(*made, Stateful(ALL), name="clicks")
+    assert in_job(job) == [1] * ROWS
+
+
+def test_a_rollback_to_before_a_loop_with_no_step_repeats_no_batch(job, tmp_path):
+    class RollingBack(Stateful):
+        def __iter__(self):
+            roll_back(job, tmp_path / "saved", optimizer.worker)
+            yield from super().__iter__()
+
+    with trainer(job) as (model, optimizer), suppress(paceline.RolledBack):
+        paceline.checkpoint(tmp_path / "saved", job)
+        train_some(model, optimizer, RollingBack(ALL), 3)
+    with trainer(job) as made:
+        train(*made, Stateful(ALL), name="clicks")
+    assert in_job(job) == [1] * ROWS
+
+
+def test_a_rollback_as_a_suspended_loop_goes_on_loses_no_batch(job, tmp_path):
+    class RollingBack(Stateful):
+        def load_state_dict(self, state):
+            super().load_state_dict(state)
+            if self.position == 5:
+                roll_back(job, tmp_path / "saved", optimizer.worker)
+
+    with trainer(job) as (model, optimizer), suppress(paceline.RolledBack):
+        train_some(model, optimizer, source := RollingBack(ALL), 2)
+        paceline.checkpoint(tmp_path / "saved", job)
+        train_some(model, optimizer, source, 3)
+        train(model, optimizer, source, name="clicks")
+    with trainer(job) as made:
+        train(*made, Stateful(ALL), name="clicks")
+    assert in_job(job) == [1] * ROWS
+
+
 def test_a_source_that_has_raised_is_not_taken_for_finished(job, worker):
     class Failing(Stateful):
         fails = True

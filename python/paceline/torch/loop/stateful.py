@@ -78,6 +78,7 @@ class Stateful(Iterator[tuple[Any, bytes]]):
         self._tag = hashlib.sha256(repr((label, place)).encode()).hexdigest()[:_TAG_BYTES]
         self._records, self._rank, self._ranks = course.records, course.rank or 0, course.workers
         self._worker, self._in_run = course.records.worker, course.in_run
+        self._rollbacks = course.rollbacks
         self._state = f"state of {label} on rank {self._rank}"
         self._holder = f"holder of the cursor of {self._worker.name}"
         self._batches: Iterator[Any] = iter(())
@@ -93,12 +94,14 @@ class Stateful(Iterator[tuple[Any, bytes]]):
             note = "rank %d has finished %s, so that loop trains nothing"
             logging.getLogger("paceline").warning(note, self._rank, self._place)
             return
-        self._take_cursor()
-        if (saved := records.get(self._state)) is None:
+        # Both are read before a write, which fails if a rollback has come between them.
+        saved, cursor = records.get(self._state), self._worker.cursor or b""
+        if (saved := self._take_cursor(cursor).get(self._state, saved)) is None:
             records.put(self._state, _as_text(first))
         else:
             self._source.load_state_dict(decode(zlib.decompress(base64.b64decode(saved))))
-        has_step = (self._worker.cursor or b"").startswith(self._tag.encode())
+        self._rollbacks.open_source = self._label, self._has_begun_in_job
+        has_step = cursor.startswith(self._tag.encode())
         self._batches = iter(self._source) if has_step else _next_round_of(self._source)
 
     def __next__(self) -> tuple[Any, bytes]:
@@ -118,7 +121,7 @@ class Stateful(Iterator[tuple[Any, bytes]]):
         if not self._has_ended:
             state, end = _as_text(self._saved_state()), self._end_of(self._rank)
             self._put({self._state: state, end: True, self._holder: None})
-            self._has_ended = True
+            self._has_ended, self._rollbacks.open_source = True, None
 
     def awaited_ranks(self) -> list[int]:
         """Those that have yet to end this loop."""
@@ -141,19 +144,24 @@ class Stateful(Iterator[tuple[Any, bytes]]):
         records.put_once(self._in_run("ranks with sources"), self._ranks)
         records.put_once(self._in_run(f"worker with the sources of rank {self._rank}"), name)
 
-    def _take_cursor(self) -> None:
-        """If a loop was left unfinished, its state first moves from the cursor to its record."""
-        cursor, last = self._worker.cursor or b"", self._records.get(self._holder)
+    def _has_begun_in_job(self) -> bool:
+        found = self._records.get_each([self._holder, self._state])
+        return self._state in found and (found.get(self._holder) or {}).get("tag") == self._tag
+
+    def _take_cursor(self, cursor: bytes) -> dict[str, Any]:
+        """An unfinished loop's state moves from the cursor to its record. Gives what it wrote."""
+        last = self._records.get(self._holder)
         own = {"tag": self._tag, "state": self._state, "found": zlib.crc32(cursor)}
+        written: dict[str, Any] = {self._holder: own}
         if last is not None and cursor.startswith(last["tag"].encode()):
-            self._put({last["state"]: _as_text(cursor[_TAG_BYTES:]), self._holder: own})
-        elif last is None or last["found"] == own["found"]:
-            self._put({self._holder: own})
-        else:
+            written[last["state"]] = _as_text(cursor[_TAG_BYTES:])
+        elif last is not None and last["found"] != own["found"]:
             raise InvalidArgument(
                 f"a step.push(cursor=) of worker {self._worker.name!r} has overwritten the "
                 f"{last['state']}. Roll the job back, or begin anew under other names"
             )
+        self._put(written)
+        return written
 
     def _saved_state(self) -> bytes:
         state = zlib.compress(encode(self._source.state_dict()))

@@ -32,6 +32,8 @@ class Rollbacks:
         self._trained_below = 0
         self._last_pass: tuple[str, int] | None = None  # With the items that were saved at its end.
         self.last_push: int | None = None  # Its clock, until its loop's steps are noted.
+        # A stateful source whose loop has not ended, and whether the job knows that it has begun.
+        self.open_source: tuple[str, Callable[[], bool]] | None = None
         _unsaved.watch(self)
 
     def note_finished(self, what: str, is_in_job: Callable[[], bool]) -> None:
@@ -63,6 +65,8 @@ class Rollbacks:
                 raise self._records.rolled_back(f"the end of pass {name!r}")
         if not self._is_in_job():
             raise self._records.rolled_back(self._last)
+        if self.open_source is not None and not self.open_source[1]():
+            raise self._records.rolled_back(f"the beginning of the loop over {self.open_source[0]}")
         self._records.since = position.rollback
 
     def settle(self, is_leaving: bool, timeout: float | None) -> None:
