@@ -13,6 +13,7 @@ from programs import model as shared
 from programs.check_items import check_rounds
 from programs.fleet import Fleet, Refused
 from programs.replay import replay
+from programs.shape import Epochs
 
 TOLERANCE = 1e-4
 NOT_STRUCK = "the fault never came"
@@ -98,8 +99,12 @@ def _replays(program, seed, rounds, endings, edits_in_job):
         return replays
     without = replay(program, seed, rounds, endings, omitted)
     for each, whole in zip(without, replays, strict=True):
-        if any(it in omitted for it in each.edits):
-            each.files = whole.files  # A verdict sees its edits, which count only once it ends.
+        # The verdict that was cut short saw its own edits, which count only once it ends.
+        bodies = [body for it in each.run.units if isinstance(it, Epochs) for body in it.bodies]
+        places = {str(it.index) for body in bodies if omitted[0] in body for it in body}
+        for name, weights in whole.files.items():
+            if not name.startswith("best") and name.split()[1] in places:
+                each.files[name] = weights
     return without
 
 
