@@ -128,7 +128,7 @@ class Reads:
         history = self.history
         verdict = functools.partial(self.verdict, reader=reader, is_saved=is_saved)
         best = min((verdict(read, era) for era in eras), key=lambda it: len(it.wrong))
-        parts = (dict(read, cells=[cell]) for cell in read["cells"])
+        parts = [dict(read, cells=[cell]) for cell in read["cells"]]
         if best.wrong and all(any(not verdict(it, era).wrong for era in eras) for it in parts):
             history.counts["reads across a rollback"] += 1
             return None
@@ -137,7 +137,11 @@ class Reads:
         if read["t0"] > history.end_of(best.era):
             history.breach("a read shows what a finished rollback has undone", reader, read)
         if not best.wrong and best.era == history.era_at(read["v"]):
-            self.floors[best.era].append((read, best.lacked))
+            # Amid a rollback, a shard may have answered from a later era, and so a later version.
+            later = [era for era in eras if era > best.era]
+            own = [it["cells"][0] for it in parts if all(verdict(it, era).wrong for era in later)]
+            lacked = verdict(dict(read, cells=own), best.era).lacked if later else best.lacked
+            self.floors[best.era].append((read, lacked))
         return None if best.wrong else best
 
     def judge_in_step(self, read, lane):

@@ -264,9 +264,9 @@ def reshard_hangs(it):
 
 @found_by("from before a barrier")
 def stale_after_barrier(it):
-    for read in it.each("read", "worker0"):
-        if read["cells"] and read["cells"][0][0] == "audit":
-            read["cells"][0][1][2:] = [0] * (2 * WORKERS - 2)
+    for read in it.each("read"):
+        if read["cells"]:
+            read["cells"][0][1] = [0] * (2 * WORKERS)
 
 
 @found_by("an assign has overwritten")
