@@ -8,7 +8,18 @@ from functools import partial
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from state_support import ROWS, Crash, Tally, in_job, in_threads, items, launch, train, wrap
+from state_support import (
+    ROWS,
+    Crash,
+    Tally,
+    in_job,
+    in_threads,
+    items,
+    launch,
+    roll_back,
+    train,
+    wrap,
+)
 from torch.optim.lr_scheduler import ExponentialLR
 from torch.utils.data import DataLoader
 
@@ -139,3 +150,17 @@ def test_a_restart_with_another_limit_is_refused(job):
     with launch(job) as made, pytest.raises(paceline.InvalidArgument, match="began with limit=5"):
         train(*made, items("long", 1), limit=6)
     assert sum(in_job(job)) == 2
+
+
+def test_a_rollback_to_before_a_loop_adds_no_step_to_its_limit(job, tmp_path):
+    def roll_back_once():
+        if not optimizer.worker.rolled_back_at:
+            roll_back(job, tmp_path / "saved", optimizer.worker)
+
+    shared = items("long", 1)
+    with launch(job) as (model, optimizer), contextlib.suppress(paceline.RolledBack):
+        paceline.checkpoint(tmp_path / "saved", job)
+        train_part(model, optimizer, shared, 3, roll_back_once)
+    with launch(job) as made:
+        train_part(*made, shared, 3)
+    assert sum(in_job(job)) == 3

@@ -27,6 +27,7 @@ class PassCounter:
         self._records, self._plan, self._pass = records, plan, pass_in(plan.batches)
         self._is_over_files = isinstance(self._pass, paceline.FilePass)
         self.name = f"pass {self._pass.name!r}"
+        self.limit_record: str | None = None
         self.until = (
             0 if plan.limit is None else self._end_of(f"{self.name} in {place}", plan.limit)
         )
@@ -57,6 +58,7 @@ class PassCounter:
     def _end_of(self, loop: str, limit: int) -> int:
         """No worker takes a step of the loop before this is recorded."""
         records, record = self._records, f"limit of {loop}"
+        self.limit_record = record
         first, until = records.get(record) or records.put_once(
             record, [limit, self._count().steps + limit]
         )

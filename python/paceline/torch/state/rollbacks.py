@@ -34,6 +34,7 @@ class Rollbacks:
         self.last_push: int | None = None  # Its clock, until its loop's steps are noted.
         # A stateful source whose loop has not ended, and whether the job knows that it has begun.
         self.open_source: tuple[str, Callable[[], bool]] | None = None
+        self.open_limit: str | None = None  # The record of where the loop under way ends.
         _unsaved.watch(self)
 
     def note_finished(self, what: str, is_in_job: Callable[[], bool]) -> None:
@@ -50,7 +51,7 @@ class Rollbacks:
         """Of a loop that is over. They stand for it, since its batches may have no name."""
         trained_below = self.worker._bookmark.position().trained_below
         self.require_none("the end of this script's last loop")
-        self._trained_below, self.last_push = trained_below, None
+        self._trained_below, self.last_push, self.open_limit = trained_below, None, None
 
     def follow(self) -> None:
         """Raises RolledBack, now and from now on, if a rollback has gone too far."""
@@ -67,6 +68,8 @@ class Rollbacks:
             raise self._records.rolled_back(self._last)
         if self.open_source is not None and not self.open_source[1]():
             raise self._records.rolled_back(f"the beginning of the loop over {self.open_source[0]}")
+        if self.open_limit is not None and self._records.get(self.open_limit) is None:
+            raise self._records.rolled_back(f"the {self.open_limit}")
         self._records.since = position.rollback
 
     def settle(self, is_leaving: bool, timeout: float | None) -> None:
