@@ -58,7 +58,7 @@ def pause(pids):
 class Hosts(Rig):
     def __init__(self, options):
         self.ext4, spares = options.ext4, options.spare_hosts
-        self.lost = []
+        self.lost, self.keeps_zones = [], bool(options.reshards)
         self.has_spares = bool(spares) or "spares" in options.init
         self.has_successors = self.has_spares or bool(options.reshards)
         super().__init__(options.servers + spares, 3, init=options.init, disk="1g", spares=spares)
@@ -71,10 +71,12 @@ class Hosts(Rig):
         states = {node["state"] for node in status.get("nodes", [])}
         return status.get("can_commit") and states <= {"ok", "retired"}
 
+    def zones(self):
+        return [[it for it in self.servers if int(it[1:]) % 3 == zone] for zone in range(3)]
+
     def best_spread(self):
         """As many living servers as the job began with, over all zones, and the spares last."""
-        zones = [[it for it in self.servers if int(it[1:]) % 3 == zone] for zone in range(3)]
-        in_turn = itertools.chain(*itertools.zip_longest(*zones))
+        in_turn = itertools.chain(*itertools.zip_longest(*self.zones()))
         return list(filter(None, in_turn))[: self.in_use]
 
     def start(self, host):
@@ -258,10 +260,15 @@ class Faults:
         sh(f"sync -f disk-{host}")
 
     def lose_host(self):
-        """For good, if a spare machine has no role yet."""
-        used = {self.host_of(it) for it in self.status["nodes"] if it["shard"] is not None}
-        unused = set(self.hosts.spares).intersection(self.hosts.servers) - used
-        if unused and (host := self.take_disk(cuts_power=False, among=used)):
+        """For good, if a spare machine has no role yet. A reshard needs a host in each zone."""
+        nodes = self.status["nodes"]
+        used = {self.host_of(it) for it in nodes if it["shard"] is not None}
+        seats = {self.host_of(it) for it in nodes if it["role"] == "etcd" and it["spare"]}
+        unused = seats.intersection(self.hosts.servers) - used
+        if self.hosts.keeps_zones:
+            used -= {zone[0] for zone in self.hosts.zones() if len(zone) == 1}
+        used.intersection_update(self.hosts.servers)
+        if unused and used and (host := self.take_disk(cuts_power=False, among=used)):
             self.hosts.servers.remove(host)
             self.hosts.lost.append(host)
             self.note("lost", host=host)

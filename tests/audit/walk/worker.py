@@ -239,7 +239,8 @@ class Worker:
             return {"source": name, "items": items, "asked": self.asked}
 
         for step, batch in self.drain(loop, most):
-            self.train(step, lambda batch=batch: items_of(batch))
+            with suppress(Unavailable):  # Micro-batches may time out, and must then come again.
+                self.train(step, lambda batch=batch: items_of(batch))
         if self.ran_out:
             log("end", source=name, n=size, era0=era, era=self.worker.rolled_back_at)
         return self.ran_out
