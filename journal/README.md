@@ -189,6 +189,7 @@ The first three tell of the adapter up to 0.7.0, which guessed.
 - [A way past a bad day](bad-days.md)
 - [Transforms ahead of the loop](transforms.md)
 - [Declarations that outlive their worker](late-declarations.md)
+- [A rollback to before an open loop's records](rollbacks-within-a-loop.md)
 - [The work after 0.8.0 that was not released](unreleased-after-0.8.0.md)
 
 ## Evidence
