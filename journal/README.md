@@ -18,6 +18,7 @@ Where an entry speaks of a tester, a second reader or a review, that was a model
 - [Questions at a script's start](questions-at-the-start.md)
 - [Rounding what crosses a link](rounding.md)
 - [Narrow rows](narrow-rows.md)
+- [The gate of loss, for the defaults of 0.10.0](gate-of-loss.md)
 - [Hot rows, and the clock of a full-size host](hot-rows.md)
 - [A step in two parts, each sent once](steps-in-two-parts.md)
 - [One sum from a host in each wave](one-sum-a-wave.md)

@@ -45,7 +45,7 @@ We first chose 500, and took 1,000 after seeing the DLRM's +0.13% on the seeds t
 Rows between 1,000 and 3,000 are given up only where that buys time: if they are rounded, and the hot rows outweigh both the towers and 256 KB. By our count the race's models never do. A step gives up a third of its rows at most, the coolest first.
 67469cb1's plain quarter had [left a table of equally warm rows most of a wave behind](true-previews.md). A third keeps such a table's cold share under the half at which [its rate is damped](age-of-previewed-rows.md).
 
-**No real race has run with the new counts.** The imitation knows each row's true rate, so it judges the threshold, and not the noise of a worker's guess.
+The imitation knows each row's true rate, so it judges the threshold, and not the noise of a worker's guess. Real workers later [passed the gate](gate-of-loss.md) with the counts, and with the budget forced.
 
 ## What else held the host back
 

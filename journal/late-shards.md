@@ -18,7 +18,7 @@ We imitated 400 workers for 150 clocks, with the race's settings. Each example s
 | Always the same three | 0.48518; 0.655 | 0.48566; 0.669 | 0.4862; 0.87 | 0.4931; never |
 
 On DCN that is 0.03 to 0.10% of loss, and 1 to 3% more examples, where a whole tower that is a clock old costs 4%. The DLRM's noise is larger than any effect. Four late shards of 32, which the rule allows, were not imitated,
-and no fleet has run with the rule.
+but 16 real workers later [passed the gate](gate-of-loss.md) with one shard of eight always late.
 
 ## The rule
 
