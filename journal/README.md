@@ -10,6 +10,7 @@ Where an entry speaks of a tester, a second reader or a review, that was a model
 
 - [A fair race](fair-race.md)
 - [The race with hundreds of workers, and with faults](race-at-size.md)
+- [Against TensorFlow's server, and against lockstep](tensorflow-and-lockstep.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Taking the exchange off the path](overlap.md)
 - [A loss that leaves out the batch's common pull](centered-loss.md)
