@@ -21,6 +21,7 @@ Where an entry speaks of a tester, a second reader or a review, that was a model
 - [Narrow rows](narrow-rows.md)
 - [The gate of loss, for the defaults of 0.10.0](gate-of-loss.md)
 - [Hot rows, and the clock of a full-size host](hot-rows.md)
+- [The last tuning of the scale models](last-tuning.md)
 - [A step in two parts, each sent once](steps-in-two-parts.md)
 - [One sum from a host in each wave](one-sum-a-wave.md)
 - [A short exchange](short-exchange.md)

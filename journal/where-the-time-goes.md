@@ -199,3 +199,28 @@ The clock is a tenth shorter, if we put the old build's 195 ms down to noisy mac
 | *The last tenth of a clock's steps, %:* a laggard's; waited to read or at the gate; began late; slow or lost core | 22; 6; 41; 31 |
 
 The same thing stands in the way as before. Even with 64 workers, a read waits for half of each clock while links are 90% idle. Computing beside that wait was [built and removed](overlap.md), since it costs up to 1% of the loss.
+
+## Where 0.10.0 stands
+
+**The release has not run at full size.** Our time on many machines is spent, so the second table is the last with 800 workers, and the third the last on separate machines. Both had cold rows pushed in 4 bits, which is no longer a default.
+Open, for want of machines: why the design load saved fewer steps than 67469cb1 did, what the mends since then gain at that size, and whether five minutes with a snapshot and a power cut pass the checker.
+
+The largest loads that one machine of 32 cores can run are the scale models, whose compute is sleep. This is one traced run of each, with default settings. [The last tuning](last-tuning.md) has every hop.
+
+| | `quick` | On 25 Gbit/s | `many-ids` | `tallowmere-small` |
+|---|---|---|---|---|
+| Workers; shards | 96; 4 | 96; 4 | 8; 4 | 800; 64 |
+| **A wave, ms** | **83.9** | **70.6** | **457** | **500** |
+| **The limit, ms:** the compute alone | **48** | **48** | **333** | **333** |
+| The wave over the limit | 1.7 | 1.5 | 1.4 | 1.5 |
+| *When half of the workers, and 90%, had...* in ms after the release | | | | |
+| begun their push | -8.2, -2.5 | -6.7, -2.1 | -34, -24 | -61, -16 |
+| heard of the release | 3.1, 6.7 | 2.7, 5.2 | 2, 5 | 16, 65 |
+| the preview | 24.8, 29.4 | 12.9, 16.7 | 69, 90 | 75, 103 |
+| begun to compute | 26.3, 31.3 | 15.0, 18.7 | 82, 106 | 79, 109 |
+| The wave has committed: typically, and in nine waves of ten | 73, 80 | 38, 42 | 235, 259 | 192, 219 |
+| Busy cores, of 32 | 14 | 16 | 11 | 18 |
+| The busiest link is full, % | 50 | 4 | Loopback | Loopback |
+| What the workers wait for | The servers' links, up and then down | Five short hops, with all workers on the cores at once | Copies of the tower | Cores, for over 18,000 messages |
+
+We did not keep each phase's last worker. The commit is off the path in all four. Each is within twice its limit, where the real fleets were at three to eight times theirs, so **the scale models flatter a fleet:** they have no delay, no TLS and no stolen cores.
