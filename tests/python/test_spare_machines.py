@@ -5,12 +5,15 @@ import subprocess
 import tomllib
 from pathlib import Path
 
+import pytest
+
 import paceline
 
 PROGRAM = Path(paceline.__file__).parent / "bin" / "paceline"
 
 
-def test_a_reshard_keeps_a_spare_machines_servers(tmp_path):
+def new_spares_of_a_reshard(tmp_path, is_spare_lost):
+    """The hosts of the spare servers that it prepares, and the spare machine."""
     subnet = f"127.{random.SystemRandom().randint(1, 250)}.{random.SystemRandom().randint(0, 250)}"
     host, spare = f"{subnet}.1", f"{subnet}.2"
     (tmp_path / "hosts").write_text(host)
@@ -28,10 +31,24 @@ def test_a_reshard_keeps_a_spare_machines_servers(tmp_path):
     ]
     try:
         run("found")
+        if is_spare_lost:
+            machines[1].kill()
+            machines[1].wait()
         run("reshard 2 --prepare --hosts hosts")
     finally:
         for machine in machines:
             machine.kill()
             machine.wait()
     servers = tomllib.loads((tmp_path / "job/job.toml").read_text())["next_server"]
-    assert [it["address"].split(":")[0] for it in servers if it.get("spare")] == [spare] * 2
+    return [it["address"].split(":")[0] for it in servers if it.get("spare")], spare
+
+
+def test_a_reshard_keeps_a_spare_machines_servers(tmp_path):
+    hosts, spare = new_spares_of_a_reshard(tmp_path, is_spare_lost=False)
+    assert hosts == [spare] * 2
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see docs/known-issues.md")
+def test_a_reshard_gives_no_servers_to_a_spare_machine_that_is_down(tmp_path):
+    hosts, spare = new_spares_of_a_reshard(tmp_path, is_spare_lost=True)
+    assert spare not in hosts
