@@ -50,6 +50,7 @@ Where an entry speaks of a tester, a second reader or a review, that was a model
 - [From preview to push](preview-to-push.md)
 - [The adapter's CPU in a step, again](adapter-copies.md)
 - [Feeding a GPU, and what flat buffers can give a CPU](feeding-a-gpu.md)
+- [What holds 24 workers on one machine](one-machine-race.md)
 
 ## Rounds and the data path
 
