@@ -66,9 +66,15 @@ so its runs had fewer workers with larger batches and the same clocks: 4 x 6,144
 
 | model, seed | the default | lockstep | over lockstep, % |
 |---|---|---|---|
+| DCN, 421 | 0.48820 | 0.48864 | -0.09 |
+| 422 | 0.48790 | 0.49283 | -1.00 |
+| 423 | 0.48852 | 0.48848 | +0.01 |
 | DLRM, 431 | 0.48854 | 0.48751 | +0.21 |
 | 432 | 0.48768 | 0.48950 | -0.37 |
 | 433 | 0.48602 | 0.48888 | -0.59 |
+
+DCN's mean is -0.36%, with a 95% interval of ±1.38. It comes from one lockstep run, which passed the target as early as another and so probably ended in a spike.
+DCN's default runs were at 95fbf70f, and its lockstep runs at 833713c9.
 
 The DLRM's mean is -0.25%, with a 95% interval of ±1.02. Its default runs were at 833713c9, and reached the target in 53.7, 52.4 and 46.8 s. Its lockstep runs were at d12b8909.
 So no seed is over the goal, but three seeds cannot prove it. On loopback the defaults round nothing: [the gate](../docs/performance.md#what-the-defaults-cost-in-loss) covers that.
