@@ -21,3 +21,8 @@ A fourth case lay within a loop's beginning. It read the source's state and the 
 With both fixes, 200 programs that each have a rollback passed.
 
 Two other failures were the checker's. A verdict that is cut short has saved files with its own edits, which the job never got. And an operator cannot change the rate of a job that was abandoned before it had tables.
+
+## The search after these fixes
+
+On 9f0b28b8, none of these failed: 1,200 more legal programs (seeds 800 to 1,999), 1,280 illegal ones, 1,550 that break a rule, and 100 that were killed at every
+eighth write. With the earlier runs, the first three generators have had 2,000 seeds each, and the last 130.
