@@ -202,7 +202,7 @@ The same thing stands in the way as before. Even with 64 workers, a read waits f
 
 ## Where 0.10.0 stands
 
-**The release has not run at full size.** Our time on many machines is spent, so the second table is the last with 800 workers, and the third the last on separate machines. Both had cold rows pushed in 4 bits, which is no longer a default.
+**The release has not run at full size.** Our time on many machines is spent, so the second table is the last with 800 workers, and the third the last on separate machines. The second pushed cold rows in 4 bits, which is no longer a default.
 Open, for want of machines: why the design load saved fewer steps than 67469cb1 did, what the mends since then gain at that size, and whether five minutes with a snapshot and a power cut pass the checker.
 
 The largest loads that one machine of 32 cores can run are the scale models, whose compute is sleep. This is one traced run of each, with default settings. [The last tuning](last-tuning.md) has every hop.
