@@ -67,3 +67,33 @@ Groups on loopback have also [made a race's loss rise further](packed-fleet.md#a
 
 We profiled both builds at once on the same five cores, so that both met the same noise. They saved 823 and 824 steps a second. A step cost the replicas 842 µs of CPU before and 850 now, and the workers 717 and 743.
 No function of the data path moved by more than 8 µs. The largest rise was in dealing keys to shards, and the last row above did not win it back.
+
+## The release, on new seeds
+
+The code of 9f0b28b8, untraced, with seeds 411 on, on another quiet machine of the same kind. Runs measured 4 to 10 s, and `miniature` ran beside `scale-model`. None had a violation, a death or a failover. There was no time for six seeds of any.
+
+| | goodput, % | goal |
+|---|---|---|
+| `quick` | 57.6, 57.8, 56.9 | 60, missed |
+| On 25 Gbit/s | 69.2, 69.1, 68.4 | 75, missed |
+| `miniature` | 68.8, 66.4, 68.2, 66.0, 66.4 | 65 |
+| `scale-model` | 98.0, 98.0, 97.4, 97.8, 97.8 | 92 |
+| `many-ids` | 61.6, 59.9, 57.2 | 80, missed |
+| `tallowmere-small`, with previews | 80.4, 79.4, 79.0 | 85, missed |
+| [The full-size host](hot-rows.md), one run | 46.5, in 5.2 GB | 65 in 5 GB, both missed |
+
+**`many-ids` was 15 points lower than in the traced runs,** which measured 6 s where these measured 10. It is durable, and its reads were older here, so we suspect that its commits fall behind on this machine's disk, or as its tables grow. We did not trace it.
+
+**The full-size host's link is now 80% full.** It sends 6.2 MB for each step and receives 5.2. With pushes in 4 bits it had 51%. At 6.2 MB, 150 MB/s allow a goodput of about half, so 1,500 steps a second are out of reach on such links with the default's 8 bits.
+The manual's 1.7 MB of replication for each step is [67469cb1's count at full size](full-size.md#the-answer), also in 8 bits.
+
+The exact loads ran in turn with c9e6305b, for 1 to 3 measured seconds. All but `latency` were in memory.
+
+| steps a second | c9e6305b | now |
+|---|---|---|
+| `small` | 10,079, 9,567, 9,245 | 10,324, 9,245, 9,756 |
+| `dense` | 488, 488, 456 | 512, 544, 504 |
+| `sparse` | 87, 88, 90 | **80, 86, 86** |
+| `latency` | 1,168, 1,096, 1,180 | 1,433, 1,095, 1,065 |
+
+`small` is level, though a step costs its replicas 3 to 8% more CPU. **`sparse` was 2 to 8% slower in each pair.** `dense` is quicker, but takes 9 to 22% more CPU a step. We have no cause for either.
