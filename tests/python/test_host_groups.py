@@ -2,6 +2,7 @@ import contextlib
 import mmap
 import multiprocessing
 import os
+import re
 import socket
 import time
 from pathlib import Path
@@ -72,9 +73,11 @@ def open_files():
 def own_aggregator_socket():
     while True:
         mine = set(open_files().values())
-        for row in map(str.split, Path("/proc/net/unix").read_text().splitlines()):
-            if f"socket:[{row[6]}]" in mine and row[-1].endswith("aggregator0"):
-                return "\0" + row[-1][1:]
+        # It lists every process's sockets, whose names may hold any bytes, line ends too.
+        table = Path("/proc/net/unix").read_bytes()
+        for inode, name in re.findall(rb" (\d+) @(\S*aggregator0)\n", table):
+            if f"socket:[{inode.decode()}]" in mine:
+                return b"\0" + name
         time.sleep(0.01)
 
 
