@@ -66,7 +66,8 @@ struct RoundEffect {
   std::optional<Clock> cleared;      // Every table goes, and rows age from this clock on.
   std::optional<TableId> dropped;
   std::optional<pb::TableSpec> altered;
-  bool resets_state = false;  // Of that table's optimizer.
+  bool resets_state = false;   // Of that table's optimizer.
+  bool restarts_ages = false;  // Of its rows, at a new expiry, as up to release 0.10.0.
   std::vector<pb::TableSpec> declared;
   std::vector<pb::TableSpec> emptied;
   std::optional<std::vector<ArchiveEntry>> archived;  // For WriteArchive.
@@ -214,7 +215,9 @@ class Ledger {
   int NumberOf(const std::string& table) const;
   void Drop(int number);
   // Leaves the effect alone if a declaration needs no change.
-  void Alter(pb::TableChange change, RoundEffect& effect);
+  void Alter(const pb::TableChange& asked, RoundEffect& effect);
+  // Changes a copy of the table's record, and reserves the room that this needs.
+  void PlanChange(pb::TableChange change, pb::TableRecord& table, RoundEffect& effect);
   void AdoptShape(const pb::TableSpec& spec);
 
   // In crowding.cc.
