@@ -21,7 +21,7 @@ def declare(step: Step, own: LossScale) -> None:
 
 
 def before(step: Step) -> LossScale | None:
-    """That of the latest clock which had one."""
+    """The job's latest that is finite, if any is."""
     found, it = ctypes.c_bool(), _native.LossScale()
     places = ctypes.byref(found), ctypes.byref(it)
     _native.call("step_fleet_loss_scale", step._handle.pointer, *places)

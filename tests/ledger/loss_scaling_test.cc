@@ -72,7 +72,18 @@ TEST_F(LossScaling, AnOverflowAtAHigherScaleDoesNotLowerTheFleets) {
   EXPECT_EQ(state().highest_trained_clock(), -1);
 }
 
-TEST_F(LossScaling, TheScaleEndsWithTheLastWorkerThatHadIt) {
+TEST_F(LossScaling, TheScaleOutlastsItsWorkersAndClocksWithNone) {
+  for (const double scale : {8.0, HUGE_VAL, HUGE_VAL}) {
+    for (const char* name : {"a", "b", "c"}) Scaled(name, scale, std::isinf(scale));
+    Commit();
+  }
+  for (const char* name : {"a", "b", "c"}) Depart(name, "silent");
+  Commit();
+  EXPECT_EQ(state().loss_scale().last_finite().scale(), 8);
+}
+
+TEST_F(LossScaling, UnderEarlierRulesTheScaleEndsWithTheLastWorkerThatHadIt) {
+  rules_ = kRulesWithKeptScales - 1;
   Scaled("a", 8, false);
   Scaled("b", 8, false);
   Idle("c");

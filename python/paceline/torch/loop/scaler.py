@@ -27,7 +27,8 @@ def enabled(scaler: GradScaler | None) -> GradScaler | None:
 class Scaler:
     """Says with each step in lockstep whether all must skip it, so it serves with no scaler too.
 
-    The scale moves once a step, whenever the script calls update(), and follows the fleet's.
+    The scale moves once a step, whenever the script calls update(). It begins at the job's, and in
+    lockstep follows that.
     """
 
     def __init__(
@@ -36,7 +37,7 @@ class Scaler:
         self._scaler, self._optimizer, self._gradients = scaler, optimizer, gradients
         self._own = LossScale(_NO_SCALE, 0, False)  # For the step in hand, or else the next.
         self._is_finite: bool | None = None  # What is in .grad, once that is unscaled.
-        self._was_asked = self._has_found_inf = False
+        self._was_asked = self._has_found_inf = self._has_begun = False
         if scaler is not None:
             override(scaler, _unscale_grads_=lambda *arguments: self._asked(*arguments))
 
@@ -49,7 +50,8 @@ class Scaler:
             self._own = LossScale(self.scale, int(self._scaler._get_growth_tracker()), False)
 
     def begin_step(self, step: paceline.Step) -> None:
-        fleet = None if self._scaler is None else _loss_scale.before(step)
+        follows = self._scaler is not None and (step.bound == 0 or not self._has_begun)
+        fleet, self._has_begun = _loss_scale.before(step) if follows else None, True
         if fleet is not None and fleet.scale != _NO_SCALE:
             self._own = self._after(fleet)
 
@@ -94,6 +96,8 @@ class Scaler:
         if step.bound == 0:
             by_choice = skips_all and not has_overflowed
             _loss_scale.declare(step, LossScale(_NO_SCALE, 0, True) if by_choice else own)
+        elif self._scaler is not None:
+            _loss_scale.declare(step, own)
 
     def note_push(self, has_overflowed: bool) -> None:
         if self._scaler is not None:

@@ -370,9 +370,7 @@ std::string Ledger::StepError(const pb::Step& step) const {
     return "its scale is not a finite, positive number";
   }
   if (!IsClipNorm(step.clip_norm())) return "its clip_norm is out of range";
-  if (step.has_loss_scale() && (step.bound() != kLockstep || !(step.loss_scale().scale() >= 0))) {
-    return "its loss scale is negative, or outside lockstep";
-  }
+  if (!(step.loss_scale().scale() >= 0)) return "its loss scale is negative";
   return TuningsError(step);
 }
 

@@ -1,6 +1,7 @@
 #include "core/protocol/ledger/loss_scaling.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "core/model/optimizer.h"
 #include "core/protocol/ledger/weighing.h"
@@ -10,6 +11,7 @@ namespace paceline {
 std::set<TableId> SkippedTables(const pb::LedgerState& state, const pb::Manifest& manifest) {
   const auto overflowed = [](const pb::Step& step) { return step.loss_scale().overflowed(); };
   if (std::ranges::none_of(manifest.steps(), overflowed)) return {};
+  if (manifest.steps(0).bound() != kLockstep) return {};
   std::set<TableId> scaled;
   std::set<TableId> plain;
   for (const pb::Step& step : manifest.steps()) {
@@ -26,7 +28,8 @@ std::set<TableId> SkippedTables(const pb::LedgerState& state, const pb::Manifest
 // The least scale counts, and only its own overflow lowers it. Otherwise each newcomer's search for
 // its level would take the others down with it.
 void NoteScales(pb::LedgerState& state, const pb::Manifest& manifest) {
-  if (manifest.steps(0).bound() != kLockstep) return state.clear_loss_scale();
+  const bool keeps = state.rules() >= kRulesWithKeptScales;
+  if (!keeps && manifest.steps(0).bound() != kLockstep) return state.clear_loss_scale();
   const auto rank = [](const pb::LossScale& each) {
     return std::pair(each.scale(), !each.overflowed());
   };
@@ -36,12 +39,18 @@ void NoteScales(pb::LedgerState& state, const pb::Manifest& manifest) {
     if (least == nullptr || rank(step.loss_scale()) < rank(*least)) least = &step.loss_scale();
   }
   if (least == nullptr) return;
-  *state.mutable_loss_scale() = *least;
-  state.mutable_loss_scale()->set_clock(manifest.steps(0).clock());
+  pb::LossScale scale = *least;
+  scale.set_clock(manifest.steps(0).clock());
+  scale.clear_last_finite();
+  if (const pb::LossScale& last = state.loss_scale(); keeps && std::isinf(scale.scale())) {
+    if (last.has_last_finite()) *scale.mutable_last_finite() = last.last_finite();
+    if (state.has_loss_scale() && !std::isinf(last.scale())) *scale.mutable_last_finite() = last;
+  }
+  *state.mutable_loss_scale() = std::move(scale);
 }
 
 void ForgetScaler(pb::LedgerState& state, pb::WorkerRecord& worker) {
-  if (!worker.scales_loss()) return;
+  if (!worker.scales_loss() || state.rules() >= kRulesWithKeptScales) return;
   worker.clear_scales_loss();
   if (std::ranges::none_of(state.workers(), &pb::WorkerRecord::scales_loss))
     state.clear_loss_scale();

@@ -1,4 +1,5 @@
 // Workers in lockstep that scale their losses skip a step together and keep one scale, as DDP's do.
+// In other modes the job keeps the latest scale only for a new process to begin from.
 #pragma once
 
 #include <set>
@@ -15,7 +16,7 @@ std::set<TableId> SkippedTables(const pb::LedgerState& state, const pb::Manifest
 // Call for each round that has steps.
 void NoteScales(pb::LedgerState& state, const pb::Manifest& manifest);
 
-// The fleet's scale ends with the last worker that has it, so a new run starts from its own.
+// Before rules 12, the fleet's scale ended with the last worker that had it.
 void ForgetScaler(pb::LedgerState& state, pb::WorkerRecord& worker);
 
 }  // namespace paceline
