@@ -1,5 +1,7 @@
 """Which calls of stop_job() are one stop, and which stops can be cleared."""
 
+from random import Random
+
 import pytest
 
 import paceline
@@ -30,13 +32,49 @@ def test_a_second_call_is_the_same_stop_only_under_the_same_name(job, has_traine
             assert are_stopped(first, second, later) == [name != "first", True, True]
 
 
-def test_a_name_is_new_from_a_worker_that_it_has_not_reached(job):
+def test_a_restarted_ranks_call_stops_only_those_that_its_name_has_not_stopped(job):
     with paceline.connect(job) as trainer:
-        for _ in range(2):
-            with paceline.connect(job, "monitor") as monitor:
-                monitor.stop_job("enough")
-            assert are_stopped(trainer) == [True]
+        for is_first in True, False:
+            with paceline.connect(job) as late, paceline.connect(job, "rank") as rank:
+                rank.stop_job("warm-up")
+                assert are_stopped(trainer, late, rank) == [is_first, True, True]
             trainer.clear_stop()
+
+
+def test_a_rank_that_is_phases_behind_ends_them_one_by_one(job):
+    with paceline.connect(job) as quick, paceline.connect(job) as slow:
+        for phase in "warm-up", "main":
+            quick.stop_job(phase)
+            quick.clear_stop()
+        for _ in range(2):
+            assert are_stopped(quick, slow) == [False, True]
+            slow.clear_stop()
+        assert are_stopped(slow) == [False]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_each_phase_ends_once_for_every_rank_however_they_lag_and_restart(job, seed):
+    """A rank calls a phase's stop whenever it finds that phase over, as a script would."""
+    random, phases, over = Random(seed), 6, 0
+    ranks = [paceline.connect(job, f"rank{it}") for it in range(3)]
+    places = [0] * len(ranks)
+    while min(places) < phases:
+        me = random.choice([it for it, place in enumerate(places) if place < phases])
+        if random.random() < 0.1:
+            ranks[me].close()
+            ranks[me], places[me] = paceline.connect(job, f"rank{me}"), 0
+            continue
+        if are_stopped(ranks[me]) == [True]:
+            assert places[me] < over, "another phase's stop has ended this one"
+        if places[me] < over or random.random() < 0.3:
+            over = max(over, places[me] + 1)
+            ranks[me].stop_job(f"phase {places[me]}")
+            assert ranks[me].stopped
+            ranks[me].clear_stop()
+            places[me] += 1
+    assert are_stopped(*ranks) == [False] * len(ranks)
+    for rank in ranks:
+        rank.close()
 
 
 def test_a_name_that_was_cleared_stops_nobody_again_and_says_so(job, capfd):

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <set>
 #include <string>
 
 #include "core/base/hash.h"
@@ -9,28 +9,29 @@
 
 namespace paceline {
 
-// What the job's stops mean to one worker. See ledger/stops.h.
+// What the job's stops mean to one worker. A call reaches the workers that are connected then. Each
+// name stops a worker once, whoever calls and however often. Each Clear takes back one stop, so a
+// worker that is phases behind ends them one by one. See ledger/stops.h.
 class Stops {
  public:
   Stops(const JobView& job, const CommandQueue& commands) : job_(job), commands_(commands) {}
 
   void OnFirstJoin(MemberId member) { first_member_ = member; }
-  // A stop that was cleared ahead counts as cleared, unless another has come with it.
   void OnView() {
-    if (!cleared_ahead_) return;
-    const bool has_come =
-        Latest() == cleared_ + 1 && job_.ledger.stop_name() == HashOf(*cleared_ahead_);
-    if (has_come) ++cleared_;
-    if (has_come || commands_.PendingStop() == nullptr) cleared_ahead_.reset();
+    for (const pb::NamedStop& stop : job_.ledger.named_stops()) {
+      if (Reaches(stop.last_member())) names_.insert(stop.name());
+    }
+    heard_ = job_.ledger.stops();
   }
   void OnPush() { cleared_at_push_ = cleared_; }
   // From now on, the stops so far show in the worker's activity.
-  void Heed() { heeded_ = Latest(); }
+  void Heed() { heeded_ = Count(); }
 
-  bool stopped() const { return Latest() > cleared_; }
+  uint64_t heard() const { return heard_; }
+  bool stopped() const { return Count() > cleared_; }
   bool heeds_stop() const { return heeded_ > cleared_; }
   // Whether it has taken no step since its latest stop, cleared or not.
-  bool has_stopped_since_push() const { return Latest() > cleared_at_push_; }
+  bool has_stopped_since_push() const { return Count() > cleared_at_push_; }
 
   // These two include a stop of its own that has timed out, and has yet to take effect.
   bool IsFinal() const {
@@ -38,9 +39,8 @@ class Stops {
     return Reaches(job_.ledger.finally_stopped_member()) || (own != nullptr && own->name().empty());
   }
   void Clear() {
-    const pb::Command::Stop* own = commands_.PendingStop();
-    if (own != nullptr) cleared_ahead_ = own->name();
-    if (own != nullptr || stopped()) cleared_ = job_.ledger.stops();
+    if (const pb::Command::Stop* own = commands_.PendingStop()) names_.insert(HashOf(own->name()));
+    if (stopped()) ++cleared_;
   }
 
   // `name` is empty for a final stop.
@@ -53,17 +53,18 @@ class Stops {
 
  private:
   bool Reaches(MemberId last) const { return first_member_ != 0 && first_member_ <= last; }
-  uint64_t Latest() const {
-    return Reaches(job_.ledger.stopped_member()) ? job_.ledger.stops() : 0;
+  uint64_t Count() const {
+    return names_.size() + (Reaches(job_.ledger.finally_stopped_member()) ? 1 : 0);
   }
 
   const JobView& job_;
   const CommandQueue& commands_;
   MemberId first_member_ = 0;
+  std::set<uint64_t> names_;  // Hashes, of the stops that have reached it.
+  uint64_t heard_ = 0;
   uint64_t heeded_ = 0;
   uint64_t cleared_ = 0;
   uint64_t cleared_at_push_ = 0;
-  std::optional<std::string> cleared_ahead_;  // The name of its own stop, which is on its way.
 };
 
 }  // namespace paceline

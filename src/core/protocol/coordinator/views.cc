@@ -28,8 +28,6 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
   view.set_last_member(state.last_member());
   view.set_finished_passes(state.finished_passes());
   view.set_stops(state.stops());
-  view.set_stopped_member(state.stopped_member());
-  view.set_stop_name(NameOfLatestStop(state));
   view.set_finally_stopped_member(state.finally_stopped_member());
   view.set_rolled_back_at(state.rolled_back_at());
   view.set_tables_changed(state.pins().tables_changed());
@@ -49,6 +47,7 @@ void FillLedgerView(const Ledger& ledger, const pb::ClientBeat& beat, pb::Ledger
     if (state.has_promotion()) *view.mutable_promotion() = state.promotion();
     return;
   }
+  ListStops(state, beat.worker().heard_stops(), *view.mutable_named_stops());
   if (state.has_loss_scale()) *view.mutable_loss_scale() = state.loss_scale();
   const pb::WorkerRecord* worker = ledger.FindWorker(beat.worker().name());
   if (worker == nullptr || worker->member() != beat.worker().member()) {

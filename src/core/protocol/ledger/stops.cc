@@ -68,9 +68,10 @@ bool CountStop(const pb::Command::Stop& stop, pb::LedgerState& state) {
   return stop.name().empty() ? CountFinalStop(state) : CountNamedStop(stop, state);
 }
 
-uint64_t NameOfLatestStop(const pb::LedgerState& state) {
-  const auto& stops = state.named_stops();
-  return !stops.empty() && stops.rbegin()->number() == state.stops() ? stops.rbegin()->name() : 0;
+void ListStops(const pb::LedgerState& state, uint64_t heard,
+               google::protobuf::RepeatedPtrField<pb::NamedStop>& stops) {
+  const auto& all = state.named_stops();
+  stops.Add(std::ranges::lower_bound(all, heard, {}, &pb::NamedStop::number), all.end());
 }
 
 }  // namespace paceline
