@@ -125,3 +125,13 @@ def test_the_laggard_of_two_skips_to_the_others_clock(up):
             [0, 10, 11],
             [0, 1, 10],
         )  # It may hear of them only with its first ticket.
+
+
+@pytest.mark.parametrize(("first_mode", "move"), [("async", 0.25), ("lockstep", 1)])
+def test_a_declared_rank_alone_in_lockstep_weighs_as_the_others_did(up, first_mode, move):
+    job = up(mode=first_mode, patient=True).job
+    with paceline.connect(job, "early", workers=4) as early:
+        assert move_of(early) == move
+    paceline.set_mode("lockstep", job)
+    with paceline.connect(job, "late", workers=4) as late:
+        assert [move_of(late) for _ in range(3)] == [move] * 3

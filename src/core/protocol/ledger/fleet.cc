@@ -153,6 +153,8 @@ double FleetDraft::Add(const pb::Manifest& round) {
     if (weight > 0) weighed_turns.emplace_back(&step, TakeTurn(step, part, front), weight);
   }
   if (weighed_turns.empty()) return 0;
+  if (round.steps(0).bound() != kLockstep && ledger_.state().rules() >= kRulesWithFleetsInLockstep)
+    fleet_.set_has_run_apart(true);
   const Span present = Present();
   double total = 0;
   double examples = 0;

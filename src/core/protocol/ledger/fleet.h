@@ -4,7 +4,9 @@
 // batch of each worker that trains now. But if any worker took a step's turn in a larger fleet, the
 // step is weighed by that fleet's clock. So a rank that trains its own data late, when the others
 // have left, weighs each example as they did. A new name begins at the first turn that nobody has
-// taken, so a rank that joins late declares its fleet's size. See
+// taken, so a rank that joins late declares its fleet's size. A clock in lockstep is the steps that
+// it has, as for one process, unless the job has run outside lockstep and declared ranks are
+// missing: those may have taken this turn already. See
 // journal/one-weight-for-each-example.md and journal/declared-fleets.md.
 #pragma once
 
