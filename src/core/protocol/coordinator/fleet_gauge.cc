@@ -36,7 +36,13 @@ void FleetGauge::Review() {
 
 void FleetGauge::MeasurePace(const std::vector<Client*>& live) {
   median_step_seconds_ = MedianOf(live, &pb::WorkerBeat::step_seconds);
-  pace_seconds_ = live.size() < 2 ? 0 : median_step_seconds_;
+  // Steps are trimmed to the pace, and one that only reads is nobody's measure.
+  std::vector<Client*> trainers;
+  for (const Ledger::Member member : ledger_.live()) {
+    const pb::WorkerRecord& worker = ledger_.record(member);
+    if (!worker.part().only_watches()) trainers.push_back(&clients_.Of(worker));
+  }
+  pace_seconds_ = trainers.size() < 2 ? 0 : MedianOf(trainers, &pb::WorkerBeat::step_seconds);
   const float cycle = MedianOf(live, &pb::WorkerBeat::cycle_seconds);
   if (cycle > 0 || live.empty()) cycle_ = FromSeconds(cycle);
 }
