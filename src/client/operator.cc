@@ -142,4 +142,11 @@ Catalog Operator::catalog() const {
   return driver_->With([](const Session& session) { return session.catalog(); });
 }
 
+double Operator::LatestRate(const pb::TableSpec& table) const {
+  return driver_->With([&](const Session& session) {
+    const pb::TableRecord* record = session.RecordOf(TableIdOf(table.name()));
+    return record == nullptr ? table.optimizer().lr() : record->rates().rbegin()->lr();
+  });
+}
+
 }  // namespace paceline

@@ -51,6 +51,8 @@ class Operator {
   pb::LedgerView view() const;
   pb::Placement placement() const;
   Catalog catalog() const;
+  // With what `paceline lr` has set.
+  double LatestRate(const pb::TableSpec& table) const;
 
  private:
   pb::Status AskCoordinators(const pb::StatusRequest& question, Timeout timeout);

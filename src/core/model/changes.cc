@@ -39,7 +39,9 @@ Payload ShardChanges::PieceFor(ShardIndex shard, size_t index) const {
       index < common_.size() ? common_[index]() : sparse_.at(index - common_.size())();
   SliceBuilder slices(shard.count, &catalog_, shard.index);
   for (const Section& section : DecodeSlice(piece)) {
-    if (leads || section.kind != SectionKind::kProgress) slices.Add(section);
+    // Shards agree on a table's progress, but not on the stamp of a dense average.
+    const bool is_common = section.kind == SectionKind::kProgress && section.plane == 0;
+    if (leads || !is_common) slices.Add(section);
   }
   return std::move(slices.Finish()[shard.index]);
 }
