@@ -30,6 +30,9 @@ class Constraint {
   // Takes one row, or any run of weights if there is no `max_norm`. True if it has changed them.
   // In a table with `store_bf16`, no rounding to 16 bits can take them out again.
   bool Apply(std::span<float> weights) const;
+  // For an updated row that is about to be rounded to 16 bits at random. It leaves room for that
+  // under `max_norm`, where Apply would cut the update off.
+  void ApplyBeforePacking(std::span<float> row) const;
 
  private:
   bool LimitNorm(std::span<float> row) const;

@@ -16,6 +16,7 @@ namespace paceline {
 struct HintedWave {
   std::vector<Payload> hints;  // Checked slices, in the order of their coming.
   RoundScale scale;
+  std::set<TableId> read_exactly = {};  // Whatever the hints' marks allow.
 };
 
 // What some hints name of one table.

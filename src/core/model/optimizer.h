@@ -28,6 +28,8 @@ OptimizerState StateOf(const pb::Optimizer& optimizer);
 bool SharesState(const pb::Optimizer& first, const pb::Optimizer& second);
 // The result refers to `round.spec`.
 RuleForShare PrepareUpdate(const TableRound& round);
+// What must run on weights that were assigned, if the next update would else undo that.
+std::optional<UpdateRule> AdoptionBy(const pb::Optimizer& optimizer);
 
 // Empty if a step may scale a rate so.
 std::string ScaleError(double lr_scale);

@@ -94,6 +94,7 @@ struct TableUpdate {
   int64_t clock_after = 0;
   const TableRound* round = nullptr;
   bool sketches_counts = false;
+  bool turns_packed_rows = false;
 };
 
 // One shard's part of one table. The sections that it is given must fit its shape.
@@ -119,6 +120,8 @@ class StoredTable : public TableReader {
   virtual uint64_t Apply(std::span<const Section> delta, const TableUpdate& update,
                          const Parallel& parallel) = 0;
   virtual uint64_t Assign(const Section& section, int64_t clock) = 0;
+  // Runs an optimizer's adoption where this section of weights has just been assigned.
+  virtual uint64_t Adopt(const Section& /*assigned*/, const UpdateRule& /*adoption*/) { return 0; }
   // A quicker Assign for a new table's image. False if it does not take such a section. Rows that
   // it has taken cannot be read or changed until EndLoading.
   virtual bool LoadRows(const Section& /*section*/) { return false; }
