@@ -76,6 +76,7 @@ struct RoundEffect {
   std::vector<size_t> uploads;                // The commands whose uploads count.
   std::map<size_t, std::set<TableId>> added;  // By command: tables that it adds to.
   bool forgets_counts = false;                // Of the keys that get rows from those uploads.
+  bool adopts = false;                        // Their weights. See AdoptionBy.
   bool discards_held = false;
   bool checkpoint = false;
   bool copy = false;       // For a reshard. The ledger says of what.
