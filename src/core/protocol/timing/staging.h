@@ -39,6 +39,9 @@ inline constexpr Duration kUploadLifetime = 120s;
 inline constexpr Duration kUploadRenewalGap = kUploadLifetime / 4;
 // A write whose call timed out is kept this long for the call's repeat, and is then withdrawn.
 inline constexpr Duration kRepeatWindow = 60s;
+// How long a granted step waits for a commit of the steps that fill its round.
+inline constexpr Duration kWaitForNamedSteps = 30s;
+inline constexpr Duration kWaitForOtherSteps = 1s;
 // Of a request from a client that has seen a newer version than the replica.
 inline constexpr Duration kLongestPark = 2s;
 
