@@ -67,8 +67,12 @@ TEST(Alter, LeavesASnapshotAsItWas) {
   EXPECT_THAT(model.Read(spec, {1}, 1), ElementsAre(5));
 }
 
-// Against a map that restamps every row at each change, through images and snapshots.
-TEST(Alter, AnySeriesOfExpiriesMatchesAPlainMap) {
+// Whether each change starts the rows' ages again, as under earlier rules.
+class Expiries : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Alter, Expiries, testing::Bool());
+
+// Through images and snapshots.
+TEST_P(Expiries, AnySeriesMatchesAPlainMap) {
   struct Row {
     float value = 0;
     int64_t pushed_at = 0;
@@ -96,9 +100,13 @@ TEST(Alter, AnySeriesOfExpiriesMatchesAPlainMap) {
     if (clock % 20 == 1) model.shards().front().Pin(clock);
     const int64_t expiry = std::array{0, 3, 17, 1000}.at(random() % 4);
     if (random() % 8 == 0 && expiry != spec.expire_after()) {
+      const bool restarts = GetParam() || spec.expire_after() == 0;
       spec.set_expire_after(expiry);
-      model.Alter(spec);
-      for (Row& row : rows) row.pushed_at = clock;
+      model.Alter(spec, GetParam());
+      for (Row& row : rows) {
+        if (restarts) row.pushed_at = clock;
+        if (expiry > 0 && clock - row.pushed_at > expiry) row = {};
+      }
     }
     ASSERT_EQ(model.Read(spec, all), values()) << clock;
     if (clock % 20 == 1) pinned = values();

@@ -106,6 +106,10 @@ uint64_t AveragedDenseTable::Assign(const Section& section, int64_t clock) {
   return fingerprint + Follow(before, MovingAverage::Change::kAssignment, RunInTurn);
 }
 
+uint64_t AveragedDenseTable::FadeLags() {
+  return Follow(ShareWeights(), MovingAverage::Change::kAssignment, RunInTurn);
+}
+
 uint64_t AveragedDenseTable::Follow(const Drafts& before, MovingAverage::Change change,
                                     const Parallel& parallel) {
   const Drafts after = ShareWeights();

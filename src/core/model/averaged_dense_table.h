@@ -20,6 +20,10 @@ class AveragedDenseTable final : public DenseTable {
   std::unique_ptr<PinnedTable> Pin() const override;
   size_t bytes() const override { return DenseTable::bytes() + lag_bytes_; }
 
+  // Brings the lags' stamp up to date. Images need it equal on all shards that have a part, so call
+  // it on each before a change that may reach only some. Returns a fingerprint.
+  uint64_t FadeLags();
+
  private:
   class Pinned;
 

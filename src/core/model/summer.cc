@@ -12,7 +12,8 @@ namespace paceline {
 namespace {
 
 bool CountsSteps(const pb::TableSpec& spec) {
-  return AdmitsByCount(spec) || (spec.dim() != 0 && StateOf(spec.optimizer()).by_share);
+  return AdmitsByCount(spec) || spec.max_rows() > 0 ||
+         (spec.dim() != 0 && StateOf(spec.optimizer()).by_share);
 }
 
 }  // namespace
