@@ -14,9 +14,17 @@
 #include "core/model/constraint.h"
 #include "core/model/erasure.h"
 #include "core/model/row_layout.h"
+#include "core/protocol/ledger/table_changes.h"
 
 namespace paceline {
 namespace {
+
+bool NamesScriptsOptimizer(Driver& driver, const pb::TableSpec& spec) {
+  return driver.With([&](const Session& session) {
+    const pb::TableRecord* table = session.RecordOf(TableIdOf(spec.name()));
+    return table != nullptr && AreEqual(ScriptsOptimizer(*table), spec.optimizer());
+  });
+}
 
 // Once, since a model may have hundreds of tables.
 void NoteChangedRate(Worker::State& worker, const pb::TableSpec& declared) {
@@ -27,15 +35,12 @@ void NoteChangedRate(Worker::State& worker, const pb::TableSpec& declared) {
                   declared.name(), lr, declared.optimizer().lr()));
 }
 
-// Before a declaration. The ledger decides, since other workers may come with the same one.
-void Replace(Worker::State& worker, const pb::TableSpec& spec, ReplaceOptimizer how,
-             Deadline deadline) {
-  if (how == ReplaceOptimizer::kNever) return;
-  worker.driver.Barrier(deadline);
+// None if the job has no such table, or has heard this from a script already.
+std::optional<pb::TableChange> ReplacementOf(Worker::State& worker, const pb::TableSpec& spec,
+                                             ReplaceOptimizer how, Deadline deadline) {
   const pb::TableSpec* known = worker.driver.FindTable(TableIdOf(spec.name()));
-  if (known == nullptr || Describe(known->optimizer()) == Describe(spec.optimizer())) return;
-  pb::Command command;
-  pb::TableChange& change = *command.mutable_alter();
+  if (known == nullptr || NamesScriptsOptimizer(worker.driver, spec)) return std::nullopt;
+  pb::TableChange change;
   change.set_name(spec.name());
   *change.mutable_declared() = spec;
   change.set_reset_state(how == ReplaceOptimizer::kResetState);
@@ -49,8 +54,26 @@ void Replace(Worker::State& worker, const pb::TableSpec& spec, ReplaceOptimizer 
         change.set_shard_bytes(GrowthOnFullestShard(table, changed));
     }
   }
-  worker.driver.Run(fmt::format("to replace the optimizer of table '{}'", spec.name()),
-                    std::move(command), deadline);
+  return change;
+}
+
+// The ledger decides, since other workers may come with the same one.
+void Send(Driver& driver, const pb::TableChange& change, Deadline deadline) {
+  pb::Command command;
+  *command.mutable_alter() = change;
+  driver.Run(change.name().empty()
+                 ? "to check the new optimizers"
+                 : fmt::format("to replace the optimizer of table '{}'", change.name()),
+             std::move(command), deadline);
+}
+
+// Before a declaration.
+void Replace(Worker::State& worker, const pb::TableSpec& spec, ReplaceOptimizer how,
+             Deadline deadline) {
+  if (how == ReplaceOptimizer::kNever) return;
+  worker.driver.Barrier(deadline);
+  if (const auto change = ReplacementOf(worker, spec, how, deadline))
+    Send(worker.driver, *change, deadline);
 }
 
 // The ledger's refusals are in stored logs, so the advice is added here.
@@ -61,7 +84,10 @@ void Replace(Worker::State& worker, const pb::TableSpec& spec, ReplaceOptimizer 
   if (known == nullptr || text.find("cannot be declared as") == std::string::npos) throw refusal;
   if (Learns(known->optimizer()) && Learns(spec.optimizer()) &&
       Describe(known->optimizer()) != Describe(spec.optimizer())) {
-    text += ". To keep its weights under the new optimizer, give replace_optimizer";
+    text += NamesScriptsOptimizer(driver, spec)
+                ? ". `paceline table set` has changed its optimizer, which no "
+                  "replace_optimizer undoes: declare the new one, or set the old one again"
+                : ". To keep its weights under the new optimizer, give replace_optimizer";
   }
   if (DescribeConstraints(*known) != DescribeConstraints(spec))
     text += ". `paceline table set` changes a clamp or a max_norm";
@@ -244,6 +270,25 @@ TableLoader Worker::load(std::string_view name, uint32_t dim, const TableOptions
   load.Add(options.initial_keys, options.initial_values, deadline);
   return TableLoader(
       std::make_shared<TableLoader::State>(TableLoader::State{state_, std::move(load)}));
+}
+
+void Worker::replace_optimizers(const std::vector<std::pair<Table, TableOptions>>& tables,
+                                Timeout timeout) {
+  State& worker = *state_;
+  worker.With([](Membership&) {});
+  const Deadline deadline = DeadlineAfter(timeout);
+  worker.driver.Barrier(deadline);
+  pb::TableChange all;
+  all.mutable_declared();
+  for (const auto& [table, options] : tables) {
+    if (options.replace_optimizer == ReplaceOptimizer::kNever) continue;
+    pb::TableSpec spec = SpecOf(worker.driver, table);
+    *spec.mutable_optimizer() = MakeSpec(table, options).optimizer();
+    if (auto change = ReplacementOf(worker, spec, options.replace_optimizer, deadline))
+      *all.add_trials() = *std::move(change);
+  }
+  if (all.trials_size() > 1) Send(worker.driver, all, deadline);
+  for (const pb::TableChange& change : all.trials()) Send(worker.driver, change, deadline);
 }
 
 void Worker::declare_since(std::optional<uint64_t> version) {

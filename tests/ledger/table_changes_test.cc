@@ -1,9 +1,12 @@
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "core/model/optimizer.h"
 #include "core/protocol/client/known_tables.h"
 #include "core/protocol/coordinator/command_filter.h"
 #include "core/protocol/coordinator/views.h"
+#include "core/protocol/ledger/table_changes.h"
 #include "ledger/rounds.h"
 
 namespace paceline {
@@ -68,6 +71,47 @@ TEST_F(TableChanges, OnlyTheFirstOfTheWorkersThatReplaceAnOptimizerChangesAnythi
   spec.set_dim(5);
   EXPECT_EQ(replace(), first);
   EXPECT_THAT(LastOutcome().error(), HasSubstr("cannot be declared as"));
+}
+
+TEST_F(TableChanges, ARepeatOfTheLastAcceptedDeclarationNeverChangesATable) {
+  std::mt19937 random(1);
+  const auto draw = [&] {
+    pb::Optimizer optimizer = MakeOptimizer(random() % 2 == 0 ? "Adagrad" : "Adam",
+                                            {{"lr", 1 + random() % 2}, {"eps", 1 + random() % 2}});
+    optimizer.set_clip(static_cast<double>(random() % 3));
+    return optimizer;
+  };
+  const auto alter = [&]() -> pb::TableChange& {
+    pb::TableChange& change = *Command().mutable_alter();
+    change.set_name("t");
+    change.set_reset_state(true);
+    return change;
+  };
+  pb::TableSpec script = Spec("t", 4);
+  *script.mutable_optimizer() = draw();
+  Declare(script);
+  for (int turn = 0; turn < 2000; ++turn) {
+    const uint32_t action = random() % 4;
+    const pb::Optimizer before = script.optimizer();
+    if (action == 0) *alter().mutable_optimizer() = draw();
+    if (action == 1) alter().set_clip(draw().clip());
+    if (action == 2) Command().mutable_set_rate()->set_lr(draw().lr());
+    if (action == 3) {
+      *script.mutable_optimizer() = draw();
+      *alter().mutable_declared() = script;
+    }
+    Commit();
+    if (!AreEqual(before, script.optimizer())) {
+      ASSERT_EQ(LastOutcome().error(), "") << turn;
+      pb::Optimizer in_force = state().tables(0).spec().optimizer();
+      if (before.clip() == script.optimizer().clip()) in_force.set_clip(before.clip());
+      ASSERT_EQ(Describe(in_force), Describe(script.optimizer())) << turn;
+    }
+    const std::string table = state().tables(0).SerializeAsString();
+    *alter().mutable_declared() = script;
+    ASSERT_FALSE(Commit().altered) << turn;
+    ASSERT_EQ(state().tables(0).SerializeAsString(), table) << turn;
+  }
 }
 
 TEST_F(TableChanges, DroppedTablesLeaveNothingThatGrows) {

@@ -117,3 +117,51 @@ def test_state_that_finds_no_room_is_refused(up):
             paceline.set_table("rows", cluster.job, optimizer=larger)
         with pytest.raises(ValueError, match="the new optimizer for table 'rows' needs"):
             worker.sparse("rows", 250, optimizer=larger, replace_optimizer="reset_state")
+
+
+def move(worker, table="items"):
+    """By a gradient of 1."""
+    with paceline.observe(worker.job) as observer:
+        before = observer.read({table: [1]})[table].item()
+        worker.begin().push({table: ([1], [[-1.0]])}, examples=1).wait(60)
+        return observer.read({table: [1]})[table].item() - before
+
+
+def test_a_restart_undoes_no_change_by_an_operator(job, worker):
+    def declare(**options):
+        optimizer = paceline.Adagrad(1, **options)
+        worker.sparse("items", 1, optimizer=optimizer, replace_optimizer="reset_state")
+
+    worker.sparse("items", 1, optimizer=paceline.SGD(1))
+    declare()
+    assert move(worker) == 1
+    for own, operators in ({}, 1e-8), ({"eps": 1e-8}, 1e-9):
+        declare(**own)
+        paceline.set_table("items", job, eps=operators)
+        with pytest.raises(ValueError, match="`paceline table set` has changed its optimizer"):
+            declare(**own)
+    assert move(worker) == pytest.approx(2**-0.5)
+
+
+def test_a_script_changes_its_own_clip_and_leaves_an_operators(job, worker):
+    def declare(how="keep_state", **options):
+        worker.sparse("items", 1, optimizer=paceline.SGD(1, **options), replace_optimizer=how)
+        return move(worker)
+
+    assert [declare(), declare(clip=0.25), declare(), declare(clip=0.25)] == [1, 0.25, 1, 0.25]
+    with pytest.raises(ValueError, match="give replace_optimizer"):
+        declare(None)
+    paceline.set_table("items", job, clip=0.5)
+    assert [declare(clip=0.25), declare(clip=0.25, age_aware=False)] == [0.5, 0.5]
+
+
+def test_an_optimizer_that_is_named_brings_its_rate_whatever_was_set(up):
+    cluster = up(shards=1, replicas=1, mode="lockstep", patient=True)
+    with cluster.connect("worker") as worker:
+        worker.sparse("items", 1, optimizer=paceline.SGD(0.25))
+        cluster.run("lr", "2")
+        assert [move(worker) for _ in range(3)][-1] == 2
+        assert "lr=2" in cluster.run("table", "list")
+        paceline.set_table("items", cluster.job, optimizer=paceline.SGD(0.25))
+        assert move(worker) == 0.25
+        assert "lr=0.25" in cluster.run("table", "list")

@@ -13,6 +13,7 @@ import paceline
 import paceline.torch as pt
 
 IDS = torch.arange(4)
+WEIGHTS = "0.weight", "1.weight", "1.bias"
 RESET = {"replace_optimizer": "reset_state"}
 ADAM = paceline.Adam(0.01, eps=1e-14)
 
@@ -97,7 +98,21 @@ def test_a_launch_that_is_refused_has_reset_no_table(fork, run, make, options, c
     fork.assert_alike()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_a_new_rate_alone_resets_the_state_and_only_once(fork):
+    slower = functools.partial(adagrad, lr=0.03)
+    for run in "tuesday", "wednesday":
+        fork.launch(run, slower, **RESET)
+    train(fork.theirs, slower(fork.theirs), 6, IDS)
+    fork.assert_alike()
+
+
+def test_a_clip_can_be_taken_back(fork):
+    for run, options in ("clipped", {"clip_value": 1e6}), ("plain", {}):
+        fork.launch(run, adagrad, replace_optimizer="keep_state", **options)
+        clips = {paceline.observe(fork.job).tables()[it].optimizer.clip for it in WEIGHTS}
+        assert clips == {options.get("clip_value", 0)}
+
+
 def test_a_launch_that_finds_no_room_has_reset_no_table(up):
     cluster = up(shards=1, replicas=1, spares=0, durability="memory")
     cluster.run("down")

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 import paceline
-from paceline._declare import Replace, check_replacement
+from paceline._declare import Replace, replace_optimizers
 from paceline._errors import InvalidArgument
 from paceline._options import Initializer, Optimizer
 from paceline.torch.model.inventory import Inventory
@@ -41,18 +41,18 @@ class Declarer:
         stored = worker.tables()
         rules = self._rules(stored, rule_of, by_table)
         declare = partial(self._declare, worker, stored, by_table)
-        old = {name: stored[name].optimizer for name in rules if name in stored}
-        new = {it: rules[it] for it in old if replaces and rules[it] != old[it]}
-        for name, rule in new.items():
-            check_replacement(stored[name], rule, replaces)
+        old = {name: stored[name].optimizer for name in rules if replaces and name in stored}
         try:
-            declare(rules | {it: old[it] for it in new}, options)
+            declare(rules | old, options)
         except InvalidArgument as error:
             if "cannot be declared as" not in str(error) or worker.tables() == stored:
                 raise
             # Another worker has made a table at its own rate, or begun to replace the optimizers.
             return self.declare(worker, rule_of, options, by_table, replaces)
-        return declare(new, {**options, "replace_optimizer": replaces}) if new else None
+        if old:
+            replace_optimizers(worker._handle, [(stored[it], rules[it]) for it in old], replaces)
+            declare({it: rules[it] for it in old}, options)
+        return None
 
     def _rules(
         self, stored: Mapping[str, paceline.TableInfo], rule_of: RuleOf, by_table: Container[str]

@@ -20,7 +20,10 @@ bool WorkersMaySend(const pb::Command& command) {
 }
 
 size_t TextBytesOf(const pb::Command& command) {
-  return command.author().size() + command.refusal().size() + command.evict().size() +
+  size_t of_trials = 0;
+  for (const pb::TableChange& trial : command.alter().trials())
+    of_trials = std::max(of_trials, trial.name().size() + trial.declared().name().size());
+  return of_trials + command.author().size() + command.refusal().size() + command.evict().size() +
          command.set_rate().table().size() + command.declare().name().size() +
          command.load().spec().name().size() + command.join_pass().name().size() +
          command.join_pass().fingerprint().size() + command.drop().size() +
