@@ -105,7 +105,7 @@ TEST(Verdict, OnSilence) {
            "silent for 1.0 s"},
           {"in lockstep, as set", {lockstep, RaisedSilentTimeout}, 60s, "silent for 60.0 s"},
           {"killed", {lockstep, Is(&E::quit), With(&E::allowance, 2s)}, 500ms, "silent for 0.5 s"},
-          {"killed, unawaited", {Unawaited, Is(&E::quit)}, 10s, "silent for 10.0 s"},
+          {"killed, unawaited", {Unawaited, Is(&E::quit)}, 500ms, "silent for 0.5 s"},
           {"in an overload", {With(&E::allowance, 2s)}, 3s, "silent for 3.0 s"},
           {"again in an overload", {again, With(&E::allowance, 2s)}, 2500ms, "silent for 2.5 s"},
           {"on full links", {full_links}, 1s, "silent for 1.0 s"},

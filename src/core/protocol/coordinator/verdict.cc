@@ -63,7 +63,8 @@ WorkerVerdict JudgeSilence(const WorkerEvidence& it) {
   WorkerVerdict verdict;
   Duration limit = patient + Excuse(it);
   if (it.quit) {
-    limit = it.waited || SitsOnlyInAdapter(it.beat.worker()) ? brief / kFirstLapse : patient;
+    // Even if nobody waits, since it would count in the weight of its successor's steps.
+    limit = it.waited ? brief / kFirstLapse : std::min(brief / kFirstLapse, patient);
   } else if (it.waited && it.lockstep && it.connected) {
     limit = std::max(limit, brief + Excuse(it));  // To go on would change the result.
   } else if (it.waited) {
