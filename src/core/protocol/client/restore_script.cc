@@ -26,6 +26,7 @@ pb::WorkerRecord PositionOf(const pb::WorkerRecord& worker) {
   if (worker.has_cursor()) position.set_cursor(worker.cursor());
   position.set_trained_below(worker.trained_below());
   position.set_trained_by(worker.trained_by());
+  position.set_own_batch_version(worker.own_batch_version());
   if (worker.has_part()) *position.mutable_part() = worker.part();
   return position;
 }

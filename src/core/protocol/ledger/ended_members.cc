@@ -21,6 +21,14 @@ void NoteEnded(pb::LedgerState& state, const pb::WorkerRecord& worker) {
   last.set_next_clock(worker.next_clock());
 }
 
+void SetOwnBatchesApart(pb::LedgerState& state, pb::WorkerRecord& worker) {
+  const bool is_over = worker.state() == pb::WorkerRecord::LEFT && !worker.has_cursor();
+  if (state.rules() < kRulesWithKeptEnds || !is_over) return;
+  state.set_archived_own_batch_version(
+      std::max(state.archived_own_batch_version(), worker.own_batch_version()));
+  worker.clear_own_batch_version();
+}
+
 const pb::EndedMember* FindEnded(const pb::LedgerState& state, MemberId member) {
   if (member == 0) return nullptr;
   const auto found = std::ranges::find(state.ended_members(), member, &pb::EndedMember::member);

@@ -260,6 +260,7 @@ void Ledger::ApplyJoins(const pb::Manifest& manifest) {
     if (!is_new && worker.session() != join.session()) NoteEnded(state_, worker);
     if (worker.session() != join.session()) worker.clear_attendance();
     if (worker.session() != join.session()) worker.clear_unnamed_data_passes();
+    if (worker.session() != join.session()) SetOwnBatchesApart(state_, worker);
     worker.clear_rolled_back();
     worker.clear_pass_sequence();
     worker.clear_refused();

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "core/protocol/ledger/clipping.h"
+#include "core/protocol/ledger/ended_members.h"
 #include "core/protocol/ledger/exclusions.h"
 #include "core/protocol/ledger/fleet.h"
 #include "core/protocol/ledger/ledger.h"
@@ -80,6 +81,12 @@ Version KeptThrough(const pb::LedgerState& state, const pb::Command::Restore& re
   const Version shared = std::min(restore.keeps_through(), state.version());
   if (!DifferAt(shared, state.terms(), saved.terms())) return shared;
   return std::min(shared, PartingOf(TipOf(state), TipOf(saved)).value_or(1) - 1);
+}
+
+// Own batches that a checkpoint brings back count as trained now, so that any rollback past them
+// knows. Its versions may be another job's.
+Version WithBatchesBack(Version kept, Version saved, const pb::LedgerState& state) {
+  return saved > kept && state.rules() >= kRulesWithKeptEnds ? state.version() : kept;
 }
 
 // Those that the last rollback dismissed rejoin only at their next call.
@@ -242,7 +249,9 @@ void Ledger::BeginRollback(const pb::Command::Restore& restore, RoundEffect& eff
 
   if (state_.rules() >= kRulesWithFileHistory) UndoTrainingSince(saved, state_);
   const Version kept = KeptThrough(state_, restore);
-  state_.set_archived_own_batch_version(std::min(state_.archived_own_batch_version(), kept));
+  state_.set_archived_own_batch_version(
+      WithBatchesBack(std::min(state_.archived_own_batch_version(), kept),
+                      saved.archived_own_batch_version(), state_));
   for (pb::WorkerRecord& worker : *state_.mutable_workers()) {
     if (!HasGone(worker)) Dismiss(worker);
     worker.clear_pass();
@@ -342,6 +351,10 @@ void Ledger::RestorePosition(const pb::WorkerRecord& saved) {
   worker.set_trained_below(saved.trained_below());
   worker.set_trained_by(saved.trained_by());
   RestoreTurn(state_, worker, saved);
+  if (replacing()) {
+    worker.set_own_batch_version(
+        WithBatchesBack(worker.own_batch_version(), saved.own_batch_version(), state_));
+  }
 }
 
 // Only its cursor goes on. It joins afresh, at the same clock as everyone else.
