@@ -206,6 +206,11 @@ pb::Outcome Assign(Worker::State& worker, const std::vector<Update>& updates,
     if (!visitor) visitor = std::make_unique<Driver>(worker.job, Role::kWorker);
     if (!worker.last_member_at_visit) {
       visitor->Barrier(deadline);
+      // The values may come from what the worker read before it closed.
+      const SeenHistory seen = worker.driver.With([](const Session& own) { return own.seen(); });
+      const std::string refusal =
+          visitor->With([&](const Session& session) { return session.seen().RefusalOf(seen); });
+      if (!refusal.empty()) throw Error(refusal);
       worker.last_member_at_visit =
           visitor->With([](const Session& session) { return session.view().last_member(); });
     }

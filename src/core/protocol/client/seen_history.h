@@ -20,6 +20,8 @@ class SeenHistory {
   void NoteRead(const pb::Seen& read) { version_ = std::max(version_, read.version()); }
   // Empty unless the job has gone on from less.
   const std::string& refusal() const { return refusal_; }
+  // The same, for what an earlier connection has seen. This one must have had a barrier since.
+  std::string RefusalOf(const SeenHistory& earlier) const;
   // How many views have shown that.
   uint64_t refused_views() const { return refused_views_; }
   Version version() const { return version_; }
