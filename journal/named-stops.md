@@ -32,3 +32,17 @@ So the coordinator goes on only if each of them closes with no step since a stop
 
 The first try changed only the rule for paused ranks, as the bug's first analysis had it, and the script still hung for all of its 30 s. The rank had left its pause and cleared the stop, so it was merely idle, and lockstep parks no idle worker.
 The coordinator now says why it asks, and only then does an idle worker in lockstep agree. An old request, from before it cleared the stop, cannot part it from the others.
+
+## Each name stops a worker once
+
+The second of the options above was right after all. With a call from any unreached process counting as new, a restarted rank's `stop_job("warm-up")` ended the others' main phase, in silence.
+And since `clear_stop()` cleared all stops so far, a rank that was a phase behind lost the next one, and never ended. The rule is now:
+
+1. A call reaches the workers that are connected then.
+2. A name stops each worker once, whoever calls and however often.
+3. Each `clear_stop()` clears one stop, the oldest.
+
+The ledger is as it was. Its views now list the named stops that a worker has not heard of, and the worker keeps the names that have reached it. That deleted the guess at a stop that was cleared ahead.
+The price is the one that we had feared: a monitor that is started again needs a new name to stop the same trainer twice. A wrong stop is silent, and a missing one is plain to see.
+
+A restarted rank that never makes the call itself is not stopped by a phase that ended before it came. The job cannot tell it from the first rank of tomorrow's run.
