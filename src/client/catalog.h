@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "client/driver.h"
+#include "client/loads_seen.h"
 #include "core/model/slice.h"
 #include "paceline/paceline.h"
 
@@ -13,7 +14,7 @@ constexpr Clock kLastClock = std::numeric_limits<Clock>::max();
 
 // Declares the table of `start`, which may have no rows. Returns once the table is whole.
 // Each of its commands begins as `base`.
-void DeclareTable(Driver& driver, const TableRows& start, Deadline deadline,
+void DeclareTable(Driver& driver, LoadsSeen& loads, const TableRows& start, Deadline deadline,
                   const pb::Command& base);
 
 std::vector<TableInfo> ListTables(Driver& driver, Deadline deadline);

@@ -8,7 +8,7 @@
 
 namespace paceline {
 
-// Counts the rows of one load or assignment, which must not evict each other.
+// Counts the distinct rows of one load or assignment, which must not evict each other.
 class RowTally {
  public:
   explicit RowTally(uint32_t shards) : by_shard_(shards) {}
@@ -17,7 +17,7 @@ class RowTally {
   void Add(const pb::TableSpec& spec, std::span<const uint64_t> keys);
 
  private:
-  std::vector<size_t> by_shard_;
+  std::vector<std::vector<uint64_t>> by_shard_;  // The keys so far, some perhaps more than once.
 };
 
 }  // namespace paceline

@@ -103,8 +103,8 @@ Table Declare(Worker::State& worker, const Table& shape, const TableOptions& opt
   const Deadline deadline = DeadlineAfter(timeout);
   Replace(worker, spec, options.replace_optimizer, deadline);
   try {
-    DeclareTable(worker.driver, {&spec, options.initial_keys, options.initial_values}, deadline,
-                 worker.declaration);
+    DeclareTable(worker.driver, worker.loads, {&spec, options.initial_keys, options.initial_values},
+                 deadline, worker.declaration);
   } catch (const InvalidArgument& refusal) {
     RefuseWithAdvice(worker.driver, spec, refusal);
   }
@@ -266,7 +266,7 @@ TableLoader Worker::load(std::string_view name, uint32_t dim, const TableOptions
   CheckUpload({&spec, options.initial_keys, options.initial_values});
   const Deadline deadline = DeadlineAfter(timeout);
   Replace(*state_, spec, options.replace_optimizer, deadline);
-  TableLoad load(state_->driver, spec, deadline, state_->declaration);
+  TableLoad load(state_->driver, state_->loads, spec, deadline, state_->declaration);
   load.Add(options.initial_keys, options.initial_values, deadline);
   return TableLoader(
       std::make_shared<TableLoader::State>(TableLoader::State{state_, std::move(load)}));

@@ -1,3 +1,4 @@
+import contextlib
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -109,3 +110,42 @@ def test_a_load_that_starts_again_keeps_no_row_of_the_first_attempt(up):
         worker.sparse("t", 1, values=pieces(3))
     with paceline.observe(cluster.job).snapshot() as snapshot:
         assert_array_equal(snapshot.keys("t"), range(4))
+
+
+def test_short_calls_that_are_repeated_replace_a_stalled_loader(up):
+    cluster = up(shards=1, replicas=1, patient=True)
+
+    def load_meanwhile():
+        with cluster.connect("b") as b:
+            for _ in range(30):
+                with contextlib.suppress(paceline.Unavailable):
+                    return b.sparse("t", 1, values=pieces(2), timeout=2)
+            pytest.fail("it never took over")
+
+    with cluster.connect("a") as a:
+        a.sparse("t", 1, values=pieces(1, load_meanwhile))
+    assert_array_equal(cluster.observe("t", range(4)).ravel(), [2] * 4)
+
+
+def test_loaders_that_have_ended_do_not_lengthen_the_wait(up):
+    """Each wait is 10 s. A third loader that was only slow would have 40 s."""
+    cluster = up(shards=1, replicas=1)
+    for _ in range(3):
+        with pytest.raises(ZeroDivisionError), cluster.connect("a") as worker:
+            worker.sparse("t", 1, values=pieces(1, lambda: 1 / 0))
+    with cluster.connect("a") as worker:
+        worker.sparse("t", 1, values=pieces(2), timeout=39)
+    assert_array_equal(cluster.observe("t", range(4)).ravel(), [2] * 4)
+
+
+def test_a_row_that_comes_again_counts_once_against_max_rows(up):
+    def rows(*starts):
+        return ((np.arange(it, it + 300)[::-1], np.full((300, 1), it)) for it in starts)
+
+    cluster = up(shards=1, replicas=1)
+    with cluster.connect("a") as worker:
+        worker.sparse("t", 1, max_rows=1000, values=rows(600, 300, 300, 0, 600, 700))
+        with pytest.raises(ValueError, match="room for 1000, and it gets at least 1001"):
+            worker.sparse("u", 1, max_rows=1000, values=rows(600, 300, 300, 0, 701))
+    expected = np.repeat([0, 300, 600, 700], [300, 300, 100, 300])
+    assert_array_equal(cluster.observe("t", range(1000)).ravel(), expected)
