@@ -183,3 +183,31 @@ def test_servers_notice_a_jobs_first_description(job, serve):
     if serve is pt.follow:
         whole.close()
         early.close()
+
+
+def with_prior(size, name="prior", learns=False):
+    model = parts()
+    setattr(model, name, (nn.Parameter if learns else nn.Buffer)(torch.rand(size)))
+    return model
+
+
+@pytest.mark.parametrize("how", ["plain", "returns", "in buffers=", "as a parameter"])
+def test_a_buffer_of_another_shape_is_refused_and_keeps_its_values(job, how):
+    before = launch(job, with_prior(5))["prior"]
+    if how == "returns":
+        launch(job, parts())
+    buffers = {"prior": "mean"} if how == "in buffers=" else {}
+    with pytest.raises(ValueError, match=r"shape \(8,\), not shape \(5,\).* optimizer.editing"):
+        launch(job, with_prior(8, learns=how == "as a parameter"), buffers=buffers)
+    assert_close(launch(job, with_prior(5))["prior"], before)
+
+
+def test_a_buffer_gets_another_shape_by_an_edit_or_under_another_name(job):
+    before = launch(job, with_prior(5))["prior"]
+    with paceline.connect(job) as worker:
+        model = with_prior(5)
+        with pt.Optimizer(sgd(model), model, worker, run="grow").editing("grow"):
+            model.prior = torch.cat([model.prior, torch.zeros(3)])
+    assert_close(launch(job, with_prior(8))["prior"], torch.cat([before, torch.zeros(3)]))
+    own = (model := with_prior(9, "fresh")).fresh.clone()
+    assert_close(launch(job, model)["fresh"], own)

@@ -132,3 +132,44 @@ def test_the_name_of_a_start_spares_a_restart_the_reading_of_its_values(worker):
     start(table(6, ones(2)), worker, start="words")
     assert start(table(6, pieces := iter(ones(2))), worker, start="words") == [1, 1, 0, 0, 0, 0]
     assert next(pieces, None)
+
+
+def cut_off(pieces):
+    yield from pieces
+    raise MemoryError
+
+
+@pytest.mark.parametrize("is_new_layer", [False, True])
+def test_a_start_that_was_cut_off_reads_the_next_ones_values_once(worker, is_new_layer):
+    if is_new_layer:
+        first = nn.ModuleDict({"top": nn.Linear(1, 1)})
+        pt.Optimizer(sgd(first), first, worker)
+    with pytest.raises(MemoryError):
+        start(table(6, cut_off(ones(5))), worker, strict=False)
+    assert start(table(6, iter(ones(2))), worker, strict=False) == [1, 1, 0, 0, 0, 0]
+
+
+def test_a_large_growth_reads_its_values_once(worker):
+    count = 2**17
+    start(table(6), worker)
+    start(model := table(count, iter(ones(count))), worker, strict=False)
+    assert model(torch.arange(count)).flatten().tolist() == [0] * 6 + [1] * (count - 6)
+
+
+@pytest.mark.parametrize("is_meta", [False, True])
+def test_a_start_that_was_cut_off_leaves_no_rows_beyond_the_vocabulary(worker, tmp_path, is_meta):
+    def make(count, last):
+        first = table(count, ones(count)) if is_meta else nn.Sequential(nn.Embedding(count, 1))
+        return pt.convert(first).extend(table(6, last))
+
+    with pytest.raises(MemoryError):
+        start(make(10, cut_off([])), worker)
+    model = make(7, [])
+    with pytest.raises(ValueError, match=r"left one for id 9.* `paceline table drop 0\.weight`"):
+        pt.Optimizer(sgd(model), model, worker)
+    paceline.drop_table("0.weight", worker.job)
+    model = make(7, [])
+    pt.Optimizer(sgd(model), model, worker)
+    paceline.export(tmp_path / "export", worker.job)
+    pt.load(loaded := make(7, []), tmp_path / "export")
+    assert loaded[0](torch.arange(7)).equal(model[0](torch.arange(7)))

@@ -28,6 +28,7 @@ class Declarer:
 
     def __init__(self, inventory: Inventory) -> None:
         self.inventory, self._sparse = inventory, inventory.sparse()
+        self.filled: set[str] = set()  # The sparse tables that declare() has given all their rows.
 
     def declare(
         self,
@@ -97,7 +98,7 @@ class Declarer:
                     weight.shape[1] if rows is None else rows.dims[name],
                     optimizer=rules[name],
                     init=stored[name].init if name in stored else self._init_of(name),
-                    values=None if name in stored else self._own_rows(name),
+                    values=None if name in stored else self._filling(name),
                     **{**options, **conversion.options, **by_table.get(name, {})},
                 )
 
@@ -105,6 +106,13 @@ class Declarer:
         self, name: str, written: NDArray[np.uint64], init: Initializer
     ) -> Iterator[Piece]:
         """What gives a table that is there already, and draws by `init`, the model's rows."""
+        converted = self.inventory.converted.get(name)
+        if converted and len(written) and int(written.max()) >= converted.weight.shape[0]:
+            raise InvalidArgument(
+                f"{name} has {converted.weight.shape[0]} rows, but a start that was cut off has "
+                f"left one for id {written.max()}. Nothing has trained that table, so run "
+                f"`paceline table drop {name}`, and start again"
+            )
         if (rows := self._rows_of(name)) is None:
             yield from self._own_rows(name)
             return
@@ -148,6 +156,11 @@ class Declarer:
     def _init_of(self, name: str) -> Initializer:
         rows = self._rows_of(name)
         return paceline.Constant() if rows is None else rows.initializer(name)
+
+    def _filling(self, name: str) -> Iterator[Piece]:
+        """A declaration reads them to their end only if they are the ones that count."""
+        yield from self._own_rows(name)
+        self.filled.add(name)
 
     def _own_rows(self, name: str) -> Iterator[Piece]:
         rows = self._rows_of(name)
