@@ -1,0 +1,45 @@
+"""In a pass, `catch_up=False` does not give a step its `stuck_timeout`.
+
+Three workers share a pass with catch_up=False, at 0.05 s a step. One step of one worker takes 4 s.
+The worker is declared dead after 1 s and the step is dropped, though the manual gives it 10 s. With
+--control each has its own batches, with the same option, and the step is saved.
+"""
+
+# Open: every step of a pass counts as one that may be passed over.
+
+import threading
+import time
+
+import paceline
+
+from verdict import CONTROL, conclude, need
+
+
+def train(job, name, long_steps):
+    with paceline.connect(job, name) as worker:
+        table = worker.sparse("t", 1)
+        batches = range(60) if CONTROL else paceline.Pass("p", 180, 1, fingerprint="p")
+        for count, (step, _) in enumerate(worker.steps(batches, catch_up=False)):
+            is_long = name == "w0" and count == 20
+            time.sleep(4 if is_long else 0.05)
+            ticket = step.push({table: ([0], [[1]])}, examples=1)
+            if is_long:
+                long_steps.append(ticket)
+
+
+def main():
+    long_steps = []
+    with paceline.local_cluster(1, min_workers=3) as job:
+        threads = [
+            threading.Thread(target=train, args=(job, f"w{rank}", long_steps)) for rank in range(3)
+        ]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join()
+    need(long_steps, "w0 takes its long step")
+    print("the step of 4 s was", long_steps[0].state)
+    return long_steps[0].state != "saved"
+
+
+conclude(main)
