@@ -58,14 +58,11 @@ def main():
         return b"began to roll" in events.stdout
 
     def delay(request):
+        is_first_shard = request.path.endswith("000001/shard-0000")
         if request.command == "PUT" and request.path.endswith("000002/index"):
             index_held.set()
             rollback_held.wait(30)
-        elif (
-            request.path.endswith("000001/shard-0000")
-            and not rollback_held.is_set()
-            and has_begun()
-        ):
+        elif is_first_shard and not rollback_held.is_set() and has_begun():
             rollback_held.set()
             go_on.wait(30)
 
