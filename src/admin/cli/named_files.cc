@@ -1,11 +1,10 @@
 // `admit`, `retire` and `exclude`: what the operator says about the files of a pass.
 #include <google/protobuf/stubs/common.h>
 
-#include <filesystem>
-
 #include "admin/cli/action.h"
 #include "admin/cli/output.h"
 #include "core/protocol/ledger/pass_parts.h"
+#include "runtime/storage/local_path.h"
 
 namespace paceline {
 namespace {
@@ -75,11 +74,8 @@ int Retire(const FileOptions& options) {
   return Decide(options, command, "retired", "Retired {}. The pass will not train the rest.\n");
 }
 
-// As a worker would write it, which resolves no link.
-std::string WholePath(const std::string& given) {
-  std::string path = given.starts_with("s3://")
-                         ? given
-                         : std::filesystem::absolute(given).lexically_normal().string();
+std::string AsWorkersWrite(const std::string& given) {
+  std::string path = given.starts_with("s3://") ? given : WholePath(given).string();
   while (path.size() > 1 && path.ends_with('/')) path.pop_back();
   return Shown(path);
 }
@@ -89,7 +85,7 @@ int Exclude(const FileOptions& options, bool has_path) {
   pb::Command command;
   pb::Command::Exclude& exclude = *command.mutable_exclude();
   exclude.mutable_files()->set_pass(options.pass);
-  if (has_path) exclude.mutable_files()->set_path(WholePath(options.file));
+  if (has_path) exclude.mutable_files()->set_path(AsWorkersWrite(options.file));
   exclude.set_undo(options.undo);
   exclude.set_unseen(options.unseen);
   Operator connection(options.job);
