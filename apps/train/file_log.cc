@@ -160,14 +160,17 @@ void FileLog::Load(Range examples, Batch& into) const {
   Decode(words, classes_swapped_, into);
 }
 
-std::unique_ptr<FileLog> ReadTrainingFiles(std::span<const std::string> paths,
-                                           ColumnOptions options, const HeldOut& held_out) {
+bool CanReadAgain(std::span<const std::string> paths, const HeldOut& held_out) {
   const auto is_file = [](const std::string& path) {
     std::error_code error;
     return std::filesystem::is_regular_file(path, error);
   };
-  options.can_read_again =
-      std::ranges::all_of(paths, is_file) && std::ranges::all_of(held_out.files, is_file);
+  return std::ranges::all_of(paths, is_file) && std::ranges::all_of(held_out.files, is_file);
+}
+
+std::unique_ptr<FileLog> ReadTrainingFiles(std::span<const std::string> paths,
+                                           ColumnOptions options, const HeldOut& held_out) {
+  options.can_read_again = CanReadAgain(paths, held_out);
   while (true) {
     try {
       return std::make_unique<FileLog>(paths, options, held_out);

@@ -47,6 +47,8 @@ class FileLog final : public ClickLog {
   Reading reading_;
 };
 
+// False if one of them is a pipe.
+bool CanReadAgain(std::span<const std::string> paths, const HeldOut& held_out);
 // For training. It reads the files again, unless one is a pipe, if a later one shows that a
 // column's commas separate values.
 std::unique_ptr<FileLog> ReadTrainingFiles(std::span<const std::string> paths,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "apps/train/click_model.h"
@@ -19,7 +20,7 @@ struct TrainOptions {
 
   std::string job;
   std::string model = "click";
-  bool model_existed = false;  // Before this run.
+  std::optional<std::string> reading_before;  // A digest of that which the files were read after.
   std::string worker_prefix;
   uint32_t workers = 4;
   uint64_t batch = 64;

@@ -80,7 +80,6 @@ void Trainer::Train(Time start) {
   }
   const StepOptions step_options{
       .catch_up = options_.catch_up, .trim = options_.trim, .timeout = options_.timeout};
-  bool has_trained = false;
   // A rollback may reopen the pass of an earlier epoch.
   for (bool again = true; again;) {
     const uint64_t before = worker_.position().rolled_back_at;
@@ -88,24 +87,27 @@ void Trainer::Train(Time start) {
       const Pass pass = PassOf(epoch);
       for (auto step = Join(pass, step_options); step; step = worker_.next(pass, step_options)) {
         CountSettledSteps();
-        has_trained = true;
         TrainThroughRollback(*step);
       }
       if (worker_.stopped()) counters_.stopped = true;
     }
     again = worker_.position().rolled_back_at != before && options_.epochs > 1;
   }
-  if (has_trained) KeepReading(/*leave_to_others=*/false);  // The one who began to may have died.
   CountSettledSteps();
 }
 
 // A run that only scores must not change how the model reads its data, so this waits for a step.
-// A rollback takes the record back.
-void Trainer::KeepReading(bool leave_to_others) {
+// No worker trains before that, since another run may have settled a column otherwise. A rollback
+// takes the record back.
+void Trainer::KeepReading() {
   const uint64_t era = worker_.position().rolled_back_at + 1;
-  if (counters_.reading_saved_in >= era) return;
-  if (counters_.reading_claimed_in.exchange(era) >= era && leave_to_others) return;
-  SaveReading(worker_, options_, log_.reading(), life_);
+  const uint64_t saved_in = counters_.reading_saved_in;
+  if (saved_in >= era) return;
+  const auto before = saved_in == 0 ? options_.reading_before : std::nullopt;
+  if (!SaveReading(worker_, options_, log_.reading(), life_, before) &&
+      counters_.reading_saved_in < era) {
+    throw InvalidArgument(std::string(kReadingChanged));
+  }
   counters_.reading_saved_in = era;
 }
 
@@ -131,7 +133,7 @@ void Trainer::Finish() {
 // have already opened their pass again.
 void Trainer::TrainThroughRollback(Step& step) try {
   if (worker_.position().rolled_back_at != declared_after_) DeclareTables();
-  KeepReading(/*leave_to_others=*/true);
+  KeepReading();
   TrainStep(step);
 } catch (const InvalidArgument&) {
   if (worker_.position().rolled_back_at == declared_after_) throw;

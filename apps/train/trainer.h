@@ -25,9 +25,8 @@ struct TrainCounters {
   std::atomic<uint64_t> reads = 0;
   std::atomic<int64_t> read_age = 0;  // Clocks from each read's minimum to its own clock.
   std::atomic<bool> stopped = false;  // By some worker's stop_job().
-  // One more than the latest rollback's version, when a worker began to save how the data is read,
-  // and when one had.
-  std::atomic<uint64_t> reading_claimed_in = 0, reading_saved_in = 0;
+  // One more than the latest rollback's version, when a worker saved how the data is read.
+  std::atomic<uint64_t> reading_saved_in = 0;
 };
 
 // One worker's training loop.
@@ -53,7 +52,7 @@ class Trainer {
   void DeclareTables();
   Pass PassOf(uint32_t epoch) const;
   std::optional<Step> Join(const Pass& pass, const StepOptions& options);
-  void KeepReading(bool leave_to_others);
+  void KeepReading();
   void TrainThroughRollback(Step& step);
   void TrainStep(Step& step);
   Read ReadWeights(Step& step);

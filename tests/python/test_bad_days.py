@@ -2,16 +2,20 @@
 
 import math
 import os
+import shutil
 import subprocess
 from types import SimpleNamespace
+from unittest import mock
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from data_files import batches, events, first_batch, ids_of, trained, warnings, write
-from deltalake import write_deltalake
+from deltalake import DeltaTable, write_deltalake
 from skips import skipping
 
 import paceline
+from paceline._files import supply
 
 
 @pytest.fixture
@@ -158,23 +162,117 @@ def test_a_name_that_is_not_utf_8_is_refused(cluster, capfd):
     assert "must be valid UTF-8" in capfd.readouterr().err
 
 
-def test_a_partition_of_a_delta_table_stays_out(cluster, tmp_path):
-    def train():
-        with cluster.connect("w") as worker:
-            loop = worker.steps(paceline.TablePass("p", tmp_path / "table", 10))
-            return [id for _, batch in skipping(loop) for id in ids_of(batch)]
-
-    def append(day):
-        rows = pa.table({"id": ids(day), "day": [day] * 100})
-        write_deltalake(tmp_path / "table", rows, mode="append", partition_by=["day"])
-
-    append(0), train()
+@pytest.mark.parametrize("columns", [None, ["id"]])
+@pytest.mark.parametrize("to", ["bad", "day=1.bad", "day=7"])
+def test_a_file_stays_out_in_any_partition(cluster, tmp_path, to, columns):
+    data = tmp_path / "data"
+    arrive(data, 0)
+    trained(cluster, "p", data, 10, columns=columns)
     paceline.checkpoint(tmp_path / "saved", cluster.job)
-    append(1), append(2), train()
-    paceline.exclude("p", tmp_path / "table" / "day=1", cluster.job)
+    arrive(data, 1, 2)
+    trained(cluster, "p", data, 10, columns=columns)
+    paceline.exclude("p", data / "day=1", cluster.job)
+    (data / "day=1").rename(data / to)
     paceline.restore(tmp_path / "saved", cluster.job, replace=True)
-    assert train() == ids(2)
-    assert train() == []
+    assert trained(cluster, "p", data, 10, columns=columns) == ids(2)
+    assert f"excluded at another path: {data}/{to}/all.parquet" in events(cluster)
+    assert "now gone" not in events(cluster)
+
+
+def test_no_rollback_brings_an_excluded_day_back(cluster, tmp_path, capfd):
+    def restore(name, job=cluster.job, replace=True):
+        return paceline.restore(tmp_path / name, job, replace=replace).get("trained_exclusions")
+
+    data = tmp_path / "data"
+    for day, name in enumerate(["clean", "bad"]):
+        arrive(data, day)
+        trained(cluster, "p", data, 10)
+        paceline.checkpoint(tmp_path / name, cluster.job)
+    excluded = {"p": paceline.exclude("p", data / "day=1", cluster.job)}
+    paceline.checkpoint(tmp_path / "knowing", cluster.job)
+    with pytest.raises(ValueError, match="has trained on .*day=1, which pass 'p' excludes"):
+        restore("bad")
+    assert restore("knowing") == excluded
+    assert "day=1" in capfd.readouterr().err
+    assert restore("clean") is None
+    for name in "bad", "knowing":
+        with pytest.raises(ValueError, match="day=1, which pass 'p' excludes"):
+            restore(name)
+    with paceline.local_cluster(1, replicas=1) as job:
+        assert restore("knowing", job, replace=False) == excluded
+    paceline.exclude("p", data / "day=1", cluster.job, undo=True)
+    assert restore("knowing") is None
+    assert paceline.exclude("p", job=cluster.job) == []
+
+
+def test_a_checkpoint_knows_its_days_among_thousands_of_files(cluster, tmp_path):
+    data, series = tmp_path / "data", tmp_path / "series"
+    for id in range(4500):
+        write(data / f"day={id // 100}" / f"{id}.txt", id, id + 1)
+    # The first batch is handed out once all files are taken in.
+    with mock.patch.object(supply, "_SECONDS_TO_HOLD_THE_CLOCK", math.inf):
+        assert first_batch(cluster, "p", data, 100) == ids(0)
+    paceline.checkpoint(series, cluster.job, keep=9)
+    (listed,) = paceline.list_checkpoints(series)
+    assert listed["files"] == {"p": [f"{data}/day=0/{id}.txt" for id in ids(0)]}
+
+    trained(cluster, "p", data, 500)
+    arrive(data, 45, suffix=".txt")
+    trained(cluster, "p", data, 500)
+    paceline.checkpoint(series, cluster.job, keep=9)
+    paceline.exclude("p", data / "day=1", cluster.job)
+    with pytest.raises(ValueError, match="day=1, which pass 'p' excludes"):
+        paceline.restore(series, cluster.job, replace=True)
+    paceline.restore(listed["path"], cluster.job, replace=True)
+    assert trained(cluster, "p", data, 500) == ids(*range(2, 46))
+
+
+def train_table(cluster, table):
+    with cluster.connect("w") as worker:
+        loop = worker.steps(paceline.TablePass("p", table, 10))
+        return [id for _, batch in skipping(loop) for id in ids_of(batch)]
+
+
+def append(table, day, partition_by=("day",)):
+    rows = pa.table({"id": ids(day), "day": [day] * 100})
+    write_deltalake(table, rows, mode="append", partition_by=list(partition_by) or None)
+
+
+@pytest.mark.parametrize("how", ["plain", "dots", "moved"])
+def test_a_partition_of_a_delta_table_stays_out(cluster, tmp_path, how):
+    table = tmp_path / "table"
+    place = table / ".." / "table" if how == "dots" else table
+    append(table, 0), train_table(cluster, place)
+    paceline.checkpoint(tmp_path / "saved", cluster.job)
+    append(table, 1), append(table, 2), train_table(cluster, place)
+    paceline.exclude("p", place / "day=1", cluster.job)
+    paceline.restore(tmp_path / "saved", cluster.job, replace=True)
+    if how == "moved":
+        place = table = table.rename(tmp_path / "elsewhere")
+    assert train_table(cluster, place) == ids(2)
+    append(table, 1)
+    assert train_table(cluster, place) == []
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_a_table_is_not_begun_afresh_if_a_compaction_hides_an_excluded_file(
+    cluster, tmp_path, is_compacted
+):
+    table = tmp_path / "table"
+    paceline.checkpoint(tmp_path / "saved", cluster.job)
+    append(table, 1, partition_by=())
+    (bad,) = table.glob("*.parquet")
+    append(table, 0, partition_by=())
+    train_table(cluster, table)
+    paceline.exclude("p", bad, cluster.job)
+    paceline.restore(tmp_path / "saved", cluster.job, replace=True)
+    if is_compacted:
+        DeltaTable(table).optimize.compact()
+        with pytest.raises(ValueError, match=f"{bad.name}, which has left the table"):
+            train_table(cluster, table)
+        DeltaTable(table).delete("day = 1")
+        paceline.exclude("p", bad, cluster.job, undo=True)
+    assert sorted(train_table(cluster, table)) == ids(0)
 
 
 def test_checkpoints_are_listed_with_the_files_that_they_have_trained_on(cluster, tmp_path):
@@ -244,8 +342,51 @@ def test_a_window_takes_nothing_that_a_wider_one_has_left(cluster, tmp_path):
     assert trained(cluster, "p", data, 10, filters=late) == ids(1)
 
 
-def test_a_file_in_no_partition_is_neither_in_a_window_nor_out(cluster, tmp_path):
-    arrive(tmp_path / "data", 9)
-    write(tmp_path / "data" / "stray.parquet", 0, 10)
-    with pytest.raises(ValueError, match=r"stray\.parquet is in no folder day="):
-        trained(cluster, "p", tmp_path / "data", 10, filters=[("day", "=", 9)])
+@pytest.mark.parametrize("filters", [[("day", "=", 9)], [[("day", "=", 9)], [("day", "=", 7)]]])
+def test_a_file_in_no_partition_is_named_and_stops_no_other(cluster, tmp_path, filters, capfd):
+    data = tmp_path / "data"
+    arrive(data, 8, 9)
+    write(data / "stray.parquet", 0, 10)
+    (data / "day=9_$folder$").touch()
+    assert trained(cluster, "p", data, 10, filters=filters) == ids(9)
+    for said in capfd.readouterr().err, warnings(cluster):
+        assert "stray.parquet" in said
+        assert "$folder$" not in said
+    assert trained(cluster, "p", data, 10) == [*ids(8), *range(10)]
+    assert not warnings(cluster)
+
+
+def test_columns_are_those_of_the_whole_folder_in_every_window(cluster, tmp_path):
+    def window(name, day, **options):
+        (batch,) = batches(cluster, name, data, 10, filters=[("day", "=", day)], **options)
+        return batch
+
+    data = tmp_path / "data"
+    for day, names in enumerate(["abx", "ba"]):
+        (data / f"day={day}").mkdir(parents=True)
+        pq.write_table(pa.table({it: [day] for it in names}), data / f"day={day}" / "a.parquet")
+    assert window("order", 1).column_names[:2] == ["a", "b"]
+    assert window("nulls", 1, columns=["a", "x"]).to_pylist() == [{"a": 1, "x": None}]
+
+
+@pytest.mark.parametrize("by", ["filters", "path"])
+def test_undone_days_outside_a_window_are_named_until_they_are_trained(cluster, tmp_path, by):
+    def window(day):
+        if by == "path":
+            return trained(cluster, "p", data / f"day={day}", 10)
+        return trained(cluster, "p", data, 10, filters=[("day", "=", day)])
+
+    data = tmp_path / "data"
+    paceline.checkpoint(tmp_path / "saved", cluster.job)
+    arrive(data, 1, 2, 3)
+    trained(cluster, "p", data, 10)
+    paceline.exclude("p", data / "day=3", cluster.job)
+    paceline.restore(tmp_path / "saved", cluster.job, replace=True)
+    arrive(data, 4)
+    assert window(4) == ids(4)
+    assert [f"day={day}" in warnings(cluster) for day in (1, 2, 3)] == [True, True, False]
+    assert "now gone" not in events(cluster)
+    shutil.rmtree(data / "day=2")
+    assert window(1) == ids(1)
+    assert "now gone: day=2/all.parquet" in events(cluster)
+    assert not warnings(cluster)

@@ -9,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
+from types import SimpleNamespace
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -390,22 +391,98 @@ def test_plain_text_is_taken_once_it_has_rested(cluster, folder, short_rest, clo
     assert time.time() >= written + resting.REST_SECONDS
 
 
+def test_text_rests_though_its_file_server_is_days_behind(cluster, folder, short_rest, monkeypatch):
+    def append():
+        with open(folder / "a.csv", "ab") as file:
+            file.write(lines(3, 6))
+
+    def summarize(*arguments):
+        if (folder / "a.csv").read_bytes() == lines(0, 3):
+            threading.Timer(0.3, append).start()
+        return text_files.summarize_text(*arguments)
+
+    ahead = SimpleNamespace(**vars(time) | {"time": lambda: time.time() + 3 * 24 * 3600})
+    monkeypatch.setattr(resting, "time", ahead)
+    monkeypatch.setattr(reading, "summarize_text", summarize)
+    folder.mkdir()
+    (folder / "a.csv").write_bytes(lines(0, 3))
+    assert trained(cluster, "p", folder, 8) == span(0, 6)
+
+
 # Paths.
 
 
 @pytest.mark.parametrize("earlier", [None, ["id", "state"]])
-def test_a_key_that_is_left_out_later_costs_one_read(
+def test_a_move_under_a_key_that_is_left_out_later_is_named_with_no_further_read(
     cluster, folder, read_through, monkeypatch, earlier
 ):
     write(folder / "state=new/day=1/a.parquet", 0, 30)
     first = first_batch(cluster, "p", folder, 8, columns=earlier)
     assert sorted(first + trained(cluster, "p", folder, 8, columns=["id"])) == span(0, 30)
     assert trained(cluster, "p", folder, 8, columns=["id", "other"]) == []
-    assert read_through == ["a.parquet"] * 2
+    assert read_through == ["a.parquet"]
     (folder / "state=new").rename(folder / "state=done")
     write(folder / "state=new/day=1/b.parquet", 30, 40)
     monkeypatch.delattr(reading.Reader, "_verify")  # Training it takes no second hash.
     assert trained(cluster, "p", folder, 8, columns=["id"]) == span(30, 40)
+    assert "state=done/day=1/a.parquet (has the bytes of" in warnings(cluster)
+
+
+def test_equal_files_in_two_partitions_are_both_trained_by_a_moving_window(cluster, folder):
+    for shop in 1, 2:
+        write(folder / f"shop={shop}" / "a.parquet", 0, 30)
+    for shop in 1, 2:
+        window = [("shop", "=", shop)]
+        assert trained(cluster, "p", folder, 8, columns=["id"], filters=window) == span(0, 30)
+    assert not warnings(cluster)
+
+
+def test_an_equal_file_that_follows_a_deleted_one_awaits_a_verdict(cluster, folder):
+    write(folder / "day=1/a.parquet", 0, 30)
+    trained(cluster, "p", folder, 8, columns=["id"])
+    shutil.rmtree(folder / "day=1")
+    write(folder / "day=2/a.parquet", 0, 30)
+    write(folder / "day=2/b.parquet", 30, 40)
+    assert trained(cluster, "p", folder, 8, columns=["id"]) == span(30, 40)
+    paceline.admit("p", "day=2/a.parquet", cluster.job)
+    assert trained(cluster, "p", folder, 8, columns=["id"]) == span(0, 30)
+
+
+def test_columns_cost_the_record_of_a_pass_no_room(folder, tmp_path):
+    for part in range(200):
+        write(folder / "day=1" / f"{part}.parquet", part, part + 1)
+    sizes = []
+    for name, columns in ("with", ["id", "day"]), ("without", ["id"]):
+        with paceline.local_cluster(1, replicas=1) as job:
+            trained(SimpleNamespace(job=job), "p", folder, 100, columns=columns)
+            paceline.checkpoint(tmp_path / name, job)
+        sizes.append((tmp_path / name / "index").stat().st_size)
+    assert sizes[1] < sizes[0] + 200 * 8
+
+
+def test_a_linked_partition_keeps_its_column_under_a_path_with_dots(cluster, folder, tmp_path):
+    write(tmp_path / "store" / "a.parquet", 0, 2)
+    folder.mkdir()
+    (folder / "day=1").symlink_to(tmp_path / "store")
+    place = tmp_path / "store" / ".." / folder.name
+    (batch,) = batches(cluster, "p", place, 8, columns=["id", "day"])
+    assert batch["day"].to_pylist() == [1, 1]
+    assert paceline.exclude("p", place / "day=1", cluster.job) == [str(folder / "day=1")]
+
+
+@pytest.mark.parametrize("name", ["a.download", "a.part", "a~", "q1.partial/a.txt", "q.temp/a.txt"])
+def test_a_name_that_may_be_finished_is_named(cluster, folder, name, capfd):
+    write(folder / "0.txt", 0, 3)
+    write(folder / name, 3, 6)
+    assert trained(cluster, "p", folder, 8) == span(0, 3)
+    skipped = folder / Path(name).parts[0]
+    assert f"{skipped}, which is named as if" in capfd.readouterr().err
+    assert str(skipped) in warnings(cluster)
+    (folder / "0.txt").unlink()
+    assert trained(cluster, "p", folder, 8) == []
+    skipped.rename(folder / "whole")
+    assert trained(cluster, "p", folder, 8) == span(3, 6)
+    assert not warnings(cluster)
 
 
 def test_a_partition_whose_key_begins_with_an_underscore_is_trained(cluster, folder):

@@ -249,3 +249,9 @@ def test_a_fleet_has_one_short_batch_or_drops_it(up, folder, mode, drop_last):
     for found in list(map(ids_of, tables)), list(map(ids_of, text)), items:
         assert sorted(map(len, found)) == [3] * (not drop_last) + [8] * 200
         assert len(np.unique(np.concatenate(found))) == (1600 if drop_last else 1603)
+
+
+@pytest.mark.parametrize("make", [paceline.FilePass, paceline.TablePass])
+def test_an_empty_list_of_columns_is_refused(make):
+    with pytest.raises(ValueError, match="columns is empty"):
+        make("p", "data", 8, columns=[])

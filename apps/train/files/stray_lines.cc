@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "paceline/errors.h"
@@ -30,6 +31,26 @@ bool MayBeUnit(std::string_view cell) {
                             std::ranges::none_of(cell, absl::ascii_isdigit));
 }
 
+using Table = std::vector<std::vector<std::string>>;
+
+// Whether the first row alone has a word in every feature that no other row has there. Among so
+// many rows, that is seldom by chance.
+bool StandsAlone(const Table& table, const std::vector<Column>& columns) {
+  constexpr size_t kFewestRows = 20;
+  std::vector<bool> is_like_another(table.size());
+  for (size_t i = 0; i < columns.size(); ++i) {
+    if (!columns[i].IsFeature()) continue;
+    if (columns[i].kept || std::ranges::none_of(table[0][i], absl::ascii_isalpha)) return false;
+    std::map<std::string_view, int> counts;
+    for (const auto& row : table) ++counts[row[i]];
+    for (size_t at = 0; at < table.size(); ++at) {
+      if (counts[table[at][i]] > 1) is_like_another[at] = true;
+    }
+  }
+  return table.size() >= kFewestRows && !is_like_another[0] &&
+         std::ranges::count(is_like_another, false) == 1;
+}
+
 }  // namespace
 
 StrayLines::StrayLines(const TableLayout& layout, const std::vector<KnownLabel>& known)
@@ -46,14 +67,18 @@ StrayLines::StrayLines(const TableLayout& layout, const std::vector<KnownLabel>&
 }
 
 void StrayLines::NoteFirstRows(std::span<const std::string> rows, char separator) {
-  std::vector<std::vector<std::string>> table;
+  Table table;
+  bool first_recurs = false;
   Cells cells;
   std::string storage;
   for (const std::string& row : rows) {
     SplitCells(row, separator, cells, storage);
     if (cells.size() < columns_.size() || IsComment(row) || IsHeader(cells)) continue;
-    if (table.empty() || !std::ranges::equal(cells, table.front()))
+    if (!table.empty() && std::ranges::equal(cells, table.front())) {
+      first_recurs = true;
+    } else {
       table.emplace_back(cells.begin(), cells.end());
+    }
   }
   if (table.empty()) return;
   std::string unit;
@@ -72,6 +97,10 @@ void StrayLines::NoteFirstRows(std::span<const std::string> rows, char separator
         "column {0} has {1} above its numbers, so this may be {2}. Remove it, or pass --keep {0} "
         "if it is an example",
         Excerpt(column.name), Excerpt(first), has_header_ ? "a row of units" : "a header");
+  }
+  if (unit.empty() && !has_header_ && !first_recurs && StandsAlone(table, columns_)) {
+    unit = "only this line shares no word with another, so it may be a header. Remove it, or pass "
+           "--keep with any column if it is an example";
   }
   unit_ = std::move(unit);
 }

@@ -4,10 +4,12 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from paceline._errors import InvalidArgument
-from paceline._files.found import Found
+from paceline._files.found import Found, Troubles
 from paceline._files.options import Filters
 from paceline._files.parquet import arrow
 from paceline._files.partitions import integer_keys
+
+STRAY = "is not in a folder key=value for each key that the filters name"
 
 
 def chosen(values: Mapping[str, Any], count: int, filters: Filters) -> Any:
@@ -24,16 +26,26 @@ def chosen(values: Mapping[str, Any], count: int, filters: Filters) -> Any:
         ) from error
 
 
-def in_window(files: Sequence[Found], filters: Filters) -> list[Found]:
+def in_window(listed: Sequence[Found], filters: Filters, troubles: Troubles) -> list[Found]:
+    named = _keys_in(filters) & {key for file in listed for key in file.partition}
+    files = []
+    for file in listed:
+        if file.partition and named <= file.partition.keys():
+            files.append(file)
+        elif file.status.st_size:
+            troubles[file.path] = STRAY
     if not files:
         return []
     pa, partitions = arrow(), [file.partition for file in files]
     keys = set(partitions[0]).intersection(*partitions)
-    if odd := {key for each in partitions for key in each} - keys:
-        for key in odd & {it[0] for it in filters if isinstance(it[0], str)}:
-            file = next(file for file in files if key not in file.partition)
-            raise InvalidArgument(f"filters name {key}, but {file.shown} is in no folder {key}=")
-    integers = integer_keys(file.path for file in files)
+    integers = integer_keys(file.path for file in listed)
     texts = {key: pa.array([it[key] for it in partitions], pa.string()) for key in sorted(keys)}
     values = {key: it.cast(pa.int32()) if key in integers else it for key, it in texts.items()}
     return [files[place] for place in chosen(values, len(files), filters).to_pylist()]
+
+
+def _keys_in(filters: object) -> set[str]:
+    """pyarrow also takes a list of such lists."""
+    if not isinstance(filters, list | tuple) or not filters:
+        return set()
+    return {filters[0]} if isinstance(filters[0], str) else set().union(*map(_keys_in, filters))

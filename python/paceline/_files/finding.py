@@ -5,7 +5,7 @@ import itertools
 import os
 import stat
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import cache
 from pathlib import Path
@@ -17,8 +17,7 @@ from paceline._files.found import Found, Troubles, is_skipped
 from paceline._files.logs import Logs, name_missing
 from paceline._files.options import FilePass
 from paceline._files.order import order_of_name
-from paceline._files.partitions import values_in
-from paceline._files.paths import FilePath
+from paceline._files.paths import FilePath, whole_path
 
 DANGLING = "is a link to a file that is not there"
 
@@ -43,8 +42,7 @@ def find_files(
     if is_first and not options.wait:
         _name_empty_places(places, in_buckets, troubles)
     on_disk = _find_on_disk([each for each in places if each not in in_buckets], troubles)
-    files = [*on_disk, *objects.values()]
-    return files if options.columns is None else _with_unread(files, options.columns)
+    return [*on_disk, *objects.values()]
 
 
 def _name_empty_places(
@@ -77,14 +75,6 @@ def _find_on_disk(places: list[str], troubles: Troubles) -> list[_OnDisk]:
     return _without_links(files)
 
 
-def _with_unread(files: list[Found], columns: Sequence[str]) -> list[Found]:
-    unread = {
-        folders: tuple(sorted(values_in(folders).keys() - set(columns)))
-        for folders in {file.folders for file in files}
-    }
-    return [replace(file, unread=unread[file.folders]) for file in files]
-
-
 def _real_paths(files: list[_OnDisk], links: set[Path]) -> dict[Path, str]:
     real_folder = cache(os.path.realpath)
 
@@ -108,23 +98,19 @@ def _list(places: list[str], troubles: Troubles) -> tuple[list[_OnDisk], set[Pat
         for path, folders in _paths_in(place, logs, troubles):
             try:
                 if stat.S_ISLNK((status := path.lstat()).st_mode):
-                    links.add(_absolute(path))
+                    links.add(whole_path(path))
                     status = path.stat()
             except FileNotFoundError:
                 if path.is_symlink():
-                    troubles[_absolute(path)] = DANGLING
+                    troubles[whole_path(path)] = DANGLING
                 continue
             except OSError as error:
                 troubles[path] = describe(error)
                 continue
             if stat.S_ISREG(status.st_mode):
-                files.append(_OnDisk(_absolute(path), folders, status))
+                real = path.parent.resolve().parts if ".." in path.parts else ()
+                files.append(_OnDisk(whole_path(path), folders, status, real_folders=real))
     return files, links
-
-
-def _absolute(path: Path) -> Path:
-    """The same from any working folder."""
-    return path.parent.resolve() / path.name if ".." in path.parts else path.absolute()
 
 
 def _without_links(files: list[_OnDisk]) -> list[_OnDisk]:
@@ -190,7 +176,7 @@ class _LogsOnDisk(Logs):
 
     def _of(self, folder: Path) -> tuple[set[FilePath] | None, Path]:
         """The committed files, and the folder's path among them: it may be reached by a link."""
-        for each in Path(os.path.abspath(folder)), Path(os.path.realpath(folder)):
+        for each in whole_path(folder), Path(os.path.realpath(folder)):
             if (committed := self.around(each)) is not None:
                 break
         return committed, each

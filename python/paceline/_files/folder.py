@@ -7,16 +7,16 @@ from pathlib import Path
 from paceline._errors import InvalidArgument
 from paceline._files.data_file import DataFile, Pulse, Unusable, describe
 from paceline._files.failures import Failures
-from paceline._files.filters import in_window
+from paceline._files.filters import STRAY, in_window
 from paceline._files.finding import DANGLING, find_files
 from paceline._files.finding_objects import BucketPlace
 from paceline._files.formats import TEXT
-from paceline._files.found import Found, Troubles
+from paceline._files.found import UNFINISHED, Found, Troubles
 from paceline._files.kin import FirstRead, TextKin
 from paceline._files.options import FilePass
 from paceline._files.paths import FilePath, is_there, path_of
 from paceline._files.reading import Hashed, Reader
-from paceline._files.resting import RESTLESS, Rest, is_as_found, refuse_download
+from paceline._files.resting import RESTLESS, Rest, has_surely_rested, is_as_found, refuse_download
 from paceline._files.s3 import S3, SCHEME
 from paceline._files.source import Part, Source, place_in_shuffle
 from paceline._files.survey import Findings, Halted, Message, Survey, encode, fault, shown
@@ -29,6 +29,7 @@ _SECONDS_BETWEEN_RENEWALS = 2.0
 _SECONDS_TO_DOUBT_A_CLAIM = 4.0
 _SHORTEST_NAP, _LONGEST_NAP = 0.005, 0.25
 _MOST_SECONDS_BETWEEN_PAID_LOOKS = 30.0  # Each worker's listing of a bucket costs money.
+_UNDONE = "was undone by a rollback, and this loop's filters or path leave it out"
 
 
 class Folder(Source):
@@ -58,13 +59,12 @@ class Folder(Source):
 
     def look(self) -> bool:
         troubles: Troubles = {}
-        files = find_files(self._options, self._in_buckets, troubles, is_first=self._files is None)
-        listed = files
-        if filters := self._options.filters:
-            files = in_window(listed, filters)
-            self._outside = {file.shown for file in listed} - {file.shown for file in files}
+        listed = find_files(self._options, self._in_buckets, troubles, is_first=self._files is None)
         if (seed := self._options.shuffle) is not None:
-            files.sort(key=lambda file: place_in_shuffle(Path(*file.folders, file.path.name), seed))
+            listed.sort(key=lambda it: place_in_shuffle(Path(*it.folders, it.path.name), seed))
+        filters = self._options.filters
+        files = in_window(listed, filters, troubles) if filters else listed
+        self._outside = {file.shown for file in listed} - {file.shown for file in files}
         self._files, self._reader = files, Reader(self._options, files, listed, self._hashed)
         self._by_shown = {file.shown: file.path for file in files}
         earlier_troubles = self.troubles
@@ -107,6 +107,9 @@ class Folder(Source):
     def distrust(self, part: Part) -> None:
         self._failures.note(part.stamp, is_proved_bad=False)
 
+    def is_sound(self, cause: str) -> bool:
+        return cause in (STRAY, UNFINISHED, _UNDONE)
+
     def _end_needless_rests(self, survey: Survey) -> None:
         """A file that the job knows as it is has rested before."""
         stamps = [file.stamp for file in self._files or () if self._rest.is_unfinished(file)]
@@ -141,7 +144,7 @@ class Folder(Source):
         readings += [
             fault(path, cause, is_passing=True)
             for path, cause in self.troubles.items()
-            if cause == DANGLING
+            if cause in (DANGLING, STRAY, UNFINISHED)
         ]
         readings += [
             fault(path, "")
@@ -160,7 +163,10 @@ class Folder(Source):
         unfinished = {*self.unfinished, *self._restless}
         self._late = unfinished if self._late is None else self._late & unfinished
         if not self._late and (self._files or not findings.is_upgrading):
-            self._tell(survey, listed_all=True)
+            unlisted = (path for path in survey.paths("undone") if path not in self._by_shown)
+            outside = [path for path in unlisted if is_there(path_of(path, self._s3))]
+            readings = [fault(path, _UNDONE, is_passing=True) for path in outside]
+            self._tell(survey, listed_all=True, outside=outside, readings=readings)
             self._late = None
             survey.ask()
 
@@ -247,7 +253,9 @@ class Folder(Source):
             read = self._reader.read_through(file, self._kind, with_former_keys, pulse)
             if self._kind == TEXT:
                 texts.complete(read, pulse)
-            if read.summary and read.summary.ends_in_mid_line:
+            if self._kind == TEXT and (
+                not has_surely_rested(file) or (read.summary and read.summary.ends_in_mid_line)
+            ):
                 self._rest.watch(file, pulse)
             is_whole = True
         except (Unusable, OSError) as error:

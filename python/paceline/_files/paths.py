@@ -110,6 +110,12 @@ def path_of(text: str, s3: S3) -> FilePath:
     return ObjectPath(s3, text.removeprefix(SCHEME)) if text.startswith(SCHEME) else Path(text)
 
 
+def whole_path(path: Path) -> Path:
+    """The same from any working folder. Only links before a ".." are followed, as by WholePath."""
+    end = max((at + 1 for at, name in enumerate(path.parts) if name == ".."), default=0)
+    return Path(*path.parts[:end]).resolve().joinpath(*path.parts[end:]) if end else path.absolute()
+
+
 def latest(path: FilePath) -> FilePath:
     """For an object, the version that its bucket has now."""
     return path if isinstance(path, Path) else replace(path, version=path.s3.stat(path.whole_name))

@@ -10,11 +10,11 @@ import base64
 import hashlib
 import itertools
 import json
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
-from dataclasses import dataclass, field
-from functools import cached_property
+from dataclasses import dataclass, field, replace
+from functools import cache, cached_property
 from pathlib import Path
 from typing import Any
 
@@ -66,13 +66,16 @@ class Hashed:
 
 
 class Reader:
-    """For the `files` of one listing that the filters choose. All that are `listed` type a key."""
+    """For one listing. The `files` that the filters choose decide only the kind of a new pass."""
 
     def __init__(
         self, options: FilePass, files: list[Found], listed: list[Found], hashed: Hashed
     ) -> None:
         self._options, self._files, self._listed, self._hashed = options, files, listed, hashed
-        self._marks = hashed.marks
+        self._marks, self._by_mark = hashed.marks, cache(self._mark_all)
+        self._by_size: dict[int, list[Found]] = defaultdict(list)
+        for file in listed:
+            self._by_size[file.status.st_size].append(file)
         self._types: dict[str, Any] = {}  # Of the columns of the files before `_unsearched`.
         self._unsearched = 0
 
@@ -114,15 +117,16 @@ class Reader:
         name = f"{short(shown(Path(*path.parts[self._depth_of_top :])))}#{summary.hash.hex()}#1"
         hashes = b"".join([summary.hash, *summary.aliases])
         source = {"hash": encode(hashes), "opening": summary.opening, "stamp": file.stamp}
+        source["bytes_key"] = summary.bytes_key
         message = reading(name, file.shown, summary.items, details, **source) | former
+        message["key_as_read"] = summary.key_as_read
         return FirstRead(file, message, summary)
 
     def open(self, part: Part, path: FilePath) -> DataFile:
         """Hashes the file again unless its stamp is the part's."""
         details, header, path = part.details, self._options.header, latest(path)
         stamp, hashed = stamp_of(path, status := path.stat()), self._hashed
-        is_as_hashed = stamp == part.stamp or stamp == self._stamps_on_disk.get(part.stamp)
-        if not is_as_hashed and (stamp, part.hash) not in hashed.has_hash:
+        if stamp != part.stamp and (stamp, part.hash) not in hashed.has_hash:
             size = status.st_size if "folders" in details else part.items
             if size <= _BYTES_TO_HASH_IN_A_STEP:
                 self._verify(part, path, stamp, lambda: None)
@@ -147,10 +151,6 @@ class Reader:
         if file.stamp != stamp or not file.is_unchanged():
             raise Changed
         return file
-
-    @cached_property
-    def _stamps_on_disk(self) -> dict[int, int]:
-        return {file.stamp: file.stamp_on_disk for file in self._files if file.unread}
 
     def verify_wanted(self, pulse: Pulse) -> None:
         """Hashes the files that were too large for `open` to."""
@@ -186,32 +186,30 @@ class Reader:
             )
         parquet.check(pulse)
         rows = sum(parquet.sizes)
-        partitions = [partition, *file.wider_partitions, *self._partition_as_read(file)]
-        own, *aliases = _hash_parquet(local, partitions, pulse)
-        return Summary(own, rows, rows, parquet.piece, aliases=aliases), details
-
-    def _partition_as_read(self, file: Found) -> list[Partition]:
-        """Without the keys that `columns` leaves out, so that a move between such folders makes no
-        file new. Equal files that lie in two of them at once are both rows of the table."""
-        if not file.unread or self._has_twin(file):
-            return []
-        return [{key: value for key, value in file.partition.items() if key not in file.unread}]
+        columns = self._options.columns or below
+        as_read = {key: it for key, it in partition.items() if key in columns or key not in below}
+        partitions = partition, {}, as_read, *file.other_partitions
+        own, bare, read, *aliases = _hash_parquet(local, partitions, pulse)
+        # The loop could not tell its rows from those of the same bytes in another partition.
+        is_alike = self._options.columns is not None and (as_read != partition or not partition)
+        may_have_moved = rows and is_alike and not (self._keys_below and self._has_twin(file))
+        summary = Summary(own, rows, rows, parquet.piece, aliases=aliases)
+        bytes_key = _key_of(bare) if rows and partition else 0
+        key_as_read = _key_of(read) if may_have_moved else 0
+        return replace(summary, bytes_key=bytes_key, key_as_read=key_as_read), details
 
     def _has_twin(self, file: Found) -> bool:
         """Whether a file with its size and its ends lies in another partition."""
-        twins = self._by_mark.get(self._marks.get(file.stamp, ""), ())
+        twins = self._by_mark(file.status.st_size).get(self._marks.get(file.stamp, ""), ())
         return any(each.partition != file.partition and is_there(each.path) for each in twins)
 
-    @cached_property
-    def _by_mark(self) -> dict[str, list[Found]]:
-        """The files that have another's size."""
-        sizes, files = Counter(file.status.st_size for file in self._files), defaultdict(list)
-        for file in self._files:
-            if sizes[file.status.st_size] > 1:
-                with suppress(OSError):
-                    if file.stamp not in self._marks:
-                        self._marks[file.stamp] = mark_of(file.path)
-                    files[self._marks[file.stamp]].append(file)
+    def _mark_all(self, size: int) -> dict[str, list[Found]]:
+        alike, files = self._by_size[size], defaultdict(list)
+        for file in alike if len(alike) > 1 else ():
+            with suppress(OSError):
+                if file.stamp not in self._marks:
+                    self._marks[file.stamp] = mark_of(file.path)
+                files[self._marks[file.stamp]].append(file)
         return files
 
     def _complete(self, parquet: Parquet, details: Message) -> Parquet:
@@ -232,17 +230,17 @@ class Reader:
     @cached_property
     def _depth_of_top(self) -> int:
         """Of the folder that has all the given places. A rollback names files by paths in it."""
-        levels = zip(*{each.place for each in self._files}, strict=False)
+        levels = zip(*{each.place for each in self._listed}, strict=False)
         return len(list(itertools.takewhile(lambda names: len(set(names)) == 1, levels)))
 
     @cached_property
     def _keys_below(self) -> set[str]:
-        return {key for each in {file.folders for file in self._files} for key in values_in(each)}
+        return {key for each in {file.folders for file in self._listed} for key in values_in(each)}
 
     @cached_property
     def _first_names(self) -> list[str]:
         """pyarrow gives a folder's columns in the order of its first file's."""
-        for path in sorted((file.path for file in self._files), key=str):
+        for path in sorted((file.path for file in self._listed), key=str):
             with suppress(OSError, Unusable):
                 return names_in(footer_of(path))
         return []
@@ -267,8 +265,8 @@ class Reader:
     def _type_elsewhere(self, column: str) -> Any | None:
         """Reads the footers of the other files only until one has it."""
         pa = arrow()
-        while column not in self._types and (at := self._unsearched) < len(self._files):
-            path = self._files[at].path
+        while column not in self._types and (at := self._unsearched) < len(self._listed):
+            path = self._listed[at].path
             for key in values_in(path.parent.parts):
                 self._types.setdefault(
                     key, pa.int32() if key in self._integer_keys else pa.string()
@@ -281,6 +279,10 @@ class Reader:
     @cached_property
     def _integer_keys(self) -> set[str]:
         return integer_keys(file.path for file in self._listed)
+
+
+def _key_of(digest: bytes) -> int:
+    return int.from_bytes(digest[:8], "little")  # As KeyOf in ledger/known_files.h.
 
 
 def _types_in(fields: Iterable[Any]) -> dict[str, Any]:

@@ -67,7 +67,7 @@ class Rest:
         }
 
     def watch(self, file: Found, pulse: Pulse) -> None:
-        """Until it has rested or changed. It looks unfinished, so its time may be wrong.
+        """Until it has rested or changed. Its time may be wrong.
 
         The files behind it wait too, and so keep their order.
         """
@@ -105,8 +105,14 @@ class Rest:
         )
 
 
+def has_surely_rested(file: Found) -> bool:
+    """By the file server's own clock, which may be any time behind this one."""
+    status = file.status
+    return not isinstance(status, os.stat_result) or status.st_ctime - status.st_mtime >= REST_SECONDS
+
+
 def is_as_found(file: Found) -> bool:
-    return has_stamp(file.path, file.stamp_on_disk)
+    return has_stamp(file.path, file.stamp)
 
 
 def refuse_download(file: Found) -> None:

@@ -160,7 +160,7 @@ class Supply:
                     self._look_again()
                     deadline = time.monotonic() + patience
 
-    def await_news(self, items: int) -> bool:
+    def await_news(self, items: int, rest: int = 0) -> bool:
         """Waits as long as the pass's `wait` for new files, an `admit` or a rollback."""
         began = looked_at = time.monotonic()
         give_up = began + self._options.wait
@@ -176,13 +176,13 @@ class Supply:
                     looked_at = now
                 self.peek()
                 self._await_items(beyond=-1, whole_survey=False, timeout=None)
-                if self.has_more_than(items):
+                if self.has_more_than(items, rest):
                     return True
         return False
 
-    def has_more_than(self, items: int) -> bool:
-        """Than a pass of so many items had when it was done."""
-        return self.findings.unsaved > 0 or self.findings.items > items
+    def has_more_than(self, items: int, rest: int = 0) -> bool:
+        """Than a pass of so many items had when it was done, but for that `rest`."""
+        return self.findings.unsaved > rest or self.findings.items > items
 
     def peek(self) -> None:
         if self._survey is not None:

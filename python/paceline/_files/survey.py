@@ -190,6 +190,10 @@ class Survey:
             found[int(kin["trace"])] = {hashes[at : at + HASH_BYTES] for at in starts}
         return found
 
+    def paths(self, which: str) -> list[str]:
+        """Those that are "undone" or "excluded"."""
+        return list(self._send({"wants_paths": True, "named_after": _NO_NAMES})[which])
+
     def tell(self, **news: object) -> list[int]:
         """Returns the stamps that it has claimed."""
         answer = self._send({"news": {"rolled_back_at": self.rolled_back_at, **news}})

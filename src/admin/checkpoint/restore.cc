@@ -130,6 +130,9 @@ Undone RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access, 
   for (const pb::TakenFile& file : begun.undone_files()) {
     undone.files[file.pass()].push_back(FileNameOf(file.name()));
   }
+  for (const pb::TakenFile& each : begun.excluded_files()) {
+    undone.excluded[each.pass()].push_back(each.path());
+  }
   return undone;
 }
 

@@ -18,6 +18,7 @@ using UndoneFiles = std::map<std::string, std::vector<std::string>>;
 
 struct Undone {
   UndoneFiles files;
+  UndoneFiles excluded;  // The paths that are excluded, though the checkpoint has trained on them.
   std::vector<std::string> ended_workers;  // With batches of their own since the checkpoint.
 };
 

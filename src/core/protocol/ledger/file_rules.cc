@@ -25,6 +25,7 @@ constexpr const char* kCopy = "is a copy of a file that the pass has, or that fi
 constexpr const char* kCopyOfAside = "is a copy of a file that is set aside";
 constexpr const char* kKnownPath = "differs from the file that the pass had at this path";
 constexpr const char* kKnownOpening = "begins as another file of the pass does";
+constexpr const char* kMoved = "has the bytes of a file that the pass had in another partition";
 constexpr const char* kContinues = "begins with all of a file that the pass has";
 constexpr const char* kLooksFormer = "looks like a file that the pass had before release 0.8.0";
 constexpr const char* kMayBeFormer =
@@ -111,6 +112,7 @@ class Judge {
     const bool has_bytes = known.HasBytes(file);
     const bool has_path = known.HasPath(file);
     const bool has_opening = known.HasOpening(file);
+    const bool may_have_moved = !has_bytes && known.MayHaveMoved(reading);
     const bool is_new_here = known.Note(file);
     if (has_bytes && !has_path && record_.is_upgrading() &&
         HasFormerFile(pass_, reading.former())) {
@@ -129,6 +131,7 @@ class Judge {
     if (former == FormerMatch::kContents) return Name(pb::NamedFile::COPY, reading, kCopy);
     if ((has_path || former == FormerMatch::kPath) && !reuse_paths)
       return Name(pb::NamedFile::SET_ASIDE, reading, kKnownPath);
+    if (may_have_moved) return Name(pb::NamedFile::SET_ASIDE, reading, kMoved);
     if (has_opening || MatchFormerOpening(pass_, reading.former()))
       return Name(pb::NamedFile::SET_ASIDE, reading, kKnownOpening);
     if (record_.has_former_keys() && FitsStrongTrace(pass_, reading.former()))

@@ -29,6 +29,10 @@ std::vector<std::string_view> HashesOf(const pb::Source& file) {
   return hashes;
 }
 
+uint64_t BytesKeyOf(const pb::Source& file) {
+  return file.bytes_key() != 0 ? file.bytes_key() : KeyOf(file);
+}
+
 std::string HashIn(const google::protobuf::RepeatedField<uint64_t>& words, int entry) {
   std::string hash;
   for (const uint64_t half : {words[entry + kFirstHalf], words[entry + kSecondHalf]}) {
@@ -50,6 +54,10 @@ KnownFiles::KnownFiles(pb::FileRecord& record, std::span<const pb::Reading> read
       by_path_.try_emplace(HalfOf(hash, 0));
     }
     has_opening_.try_emplace(file.opening(), false);
+    if (reading.key_as_read() == 0) continue;
+    by_path_.try_emplace(reading.key_as_read());
+    by_hash_.try_emplace(BytesKeyOf(file));
+    has_opening_.try_emplace(BytesKeyOf(file), false);
   }
   for (int entry = 0; entry + kWords <= words_.size(); entry += kWords) Enter(entry);
 }
@@ -83,6 +91,13 @@ bool KnownFiles::HasOpening(const pb::Source& file) const {
   return file.opening() != 0 && has_opening_.at(file.opening());
 }
 
+bool KnownFiles::MayHaveMoved(const pb::Reading& reading) const {
+  if (reading.key_as_read() == 0) return false;
+  const uint64_t bytes = BytesKeyOf(reading.part().source());
+  return has_opening_.at(bytes) || !by_hash_.at(bytes).empty() ||
+         !by_path_.at(reading.key_as_read()).empty();
+}
+
 bool KnownFiles::Note(const pb::Source& file) {
   const uint64_t path = HashOf(file.path());
   bool is_new = true;
@@ -90,9 +105,11 @@ bool KnownFiles::Note(const pb::Source& file) {
     // What lay there before is no longer there.
     const bool is_same = HashAt(entry) == file.hash();
     words_[entry + kStamp] = is_same ? file.stamp() : 0;
+    if (is_same && file.bytes_key() != 0) words_[entry + kOpening] = file.bytes_key();
     is_new = is_new && !is_same;
   }
-  if (is_new) Add(path, file.stamp(), file.hash(), file.opening());
+  const uint64_t opening = file.bytes_key() != 0 ? file.bytes_key() : file.opening();
+  if (is_new) Add(path, file.stamp(), file.hash(), opening);
   return is_new;
 }
 
@@ -180,6 +197,14 @@ absl::flat_hash_set<uint64_t> KeysOfKnown(const pb::FileRecord& record) {
     keys.insert(record.known(entry + kFirstHalf));
   }
   return keys;
+}
+
+absl::flat_hash_set<std::pair<uint64_t, uint64_t>> PlacesOfKnown(const pb::FileRecord& record) {
+  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> places;
+  for (int entry = 0; entry + kWords <= record.known_size(); entry += kWords) {
+    places.emplace(record.known(entry + kPath), record.known(entry + kFirstHalf));
+  }
+  return places;
 }
 
 }  // namespace paceline

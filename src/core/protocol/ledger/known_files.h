@@ -3,6 +3,7 @@
 // A file may have aliases: the hashes that it would have if the pass were given a folder further
 // up. Each has an entry too, with half the alias in place of the path, and with no stamp.
 // Text that is too short for an opening has 0 or 1 in its place.
+// Parquet has its `bytes_key` there. Up to rules 11, its hash as it was read was an alias too.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -33,6 +34,8 @@ class KnownFiles {
   bool HasBytes(const pb::Source& file) const;
   bool HasPath(const pb::Source& file) const;
   bool HasOpening(const pb::Source& file) const;
+  // In any partition. False unless the reading has a `key_as_read`.
+  bool MayHaveMoved(const pb::Reading& reading) const;
   // Returns whether these bytes are new at this path.
   bool Note(const pb::Source& file);
   void NoteTakenText(const pb::Source& file);
@@ -63,5 +66,7 @@ void ForgetStamps(pb::PassRecord& pass, std::string_view hash);
 // 64 bits that stand for a part's bytes, or for its path if it has no hash.
 uint64_t KeyOf(const pb::Source& file);
 absl::flat_hash_set<uint64_t> KeysOfKnown(const pb::FileRecord& record);
+// Each is the hash of a path, and the key of bytes that have lain there.
+absl::flat_hash_set<std::pair<uint64_t, uint64_t>> PlacesOfKnown(const pb::FileRecord& record);
 
 }  // namespace paceline

@@ -62,21 +62,53 @@ uint64_t CountIn(const Ranges& sorted, const pb::Part& part) {
 
 bool IsFile(const pb::Part& part) { return part.has_origin() || part.has_source(); }
 
-void Describe(const pb::PassRecord& pass, const pb::Part& part, uint32_t rules,
-              pb::TakenFile& file) {
-  file.set_pass(pass.name());
-  file.set_name(part.name());
-  if (part.has_source()) {
-    file.set_contents(KeyOf(part.source()));
-    if (rules >= kRulesWithExclusions) file.set_path(part.source().path());
-    return file.set_is_hashed(true);
+using FileId = std::pair<std::string_view, std::string_view>;  // Its pass, and its name.
+
+// The parts of which nothing is trained.
+absl::flat_hash_map<FileId, const pb::Part*> UntouchedParts(const pb::LedgerState& state) {
+  absl::flat_hash_map<FileId, const pb::Part*> parts;
+  for (const pb::PassRecord& pass : state.passes()) {
+    const Ranges untrained = UntrainedItems(state, pass);
+    for (const pb::Part& part : pass.parts()) {
+      if (CountIn(untrained, part) == part.items()) parts[FileId(pass.name(), part.name())] = &part;
+    }
   }
-  const pb::Origin& origin = part.origin();
-  file.set_contents(origin.contents());
-  if (rules < kRulesWithTwins || origin.mark() == 0) return;
-  file.set_trace(origin.opening() != 0 ? origin.opening() : origin.family());
-  file.set_items(part.items());
-  file.set_partial(origin.partial());
+  return parts;
+}
+
+void NoteEarlierFolder(const pb::TakenFile& file, pb::LedgerState& state) {
+  const std::string folder = file.path().substr(0, file.path().rfind('/'));
+  auto& folders = *state.mutable_earlier_folders();
+  const auto is_same = [&](const pb::TakenFile& each) {
+    return each.path() == folder && each.pass() == file.pass();
+  };
+  if (folder.empty() || std::any_of(folders.rbegin(), folders.rend(), is_same)) return;
+  if (folders.size() == kTakenFilesKept) folders.DeleteSubrange(0, 1);
+  pb::TakenFile& noted = *folders.Add();
+  noted.set_pass(file.pass());
+  noted.set_path(folder);
+}
+
+void TrimTakenFiles(pb::LedgerState& state) {
+  auto& taken = *state.mutable_taken_files();
+  if (taken.size() <= kTakenFilesKept) return;
+  const auto untouched = UntouchedParts(state);
+  const auto is_waiting = [&](const pb::TakenFile& file) {
+    const auto found = untouched.find(FileId(file.pass(), file.name()));
+    return found != untouched.end() && !found->second->has_set_aside();
+  };
+  auto excess = taken.size() - std::ranges::count_if(taken, is_waiting) - kTakenFilesKept;
+  int kept = 0;
+  for (int at = 0; at < taken.size(); ++at) {
+    const pb::TakenFile& file = taken[at];
+    if (excess <= 0 || is_waiting(file)) {
+      taken.SwapElements(kept++, at);
+      continue;
+    }
+    --excess;
+    if (!untouched.contains(FileId(file.pass(), file.name()))) NoteEarlierFolder(file, state);
+  }
+  taken.DeleteSubrange(kept, taken.size() - kept);
 }
 
 // Returns the names of those that do not live on.
@@ -228,6 +260,26 @@ std::string DescribeGoneFiles(const std::string& pass, const std::vector<std::st
                      pass, ListFiles(gone));
 }
 
+pb::TakenFile TakenFileOf(const pb::PassRecord& pass, const pb::Part& part, uint32_t rules) {
+  pb::TakenFile file;
+  file.set_pass(pass.name());
+  file.set_name(part.name());
+  if (part.has_source()) {
+    file.set_contents(KeyOf(part.source()));
+    file.set_bytes_key(part.source().bytes_key());
+    if (rules >= kRulesWithExclusions) file.set_path(part.source().path());
+    file.set_is_hashed(true);
+    return file;
+  }
+  const pb::Origin& origin = part.origin();
+  file.set_contents(origin.contents());
+  if (rules < kRulesWithTwins || origin.mark() == 0) return file;
+  file.set_trace(origin.opening() != 0 ? origin.opening() : origin.family());
+  file.set_items(part.items());
+  file.set_partial(origin.partial());
+  return file;
+}
+
 void NoteTakenFiles(pb::LedgerState& state, const pb::PassRecord& pass, uint64_t new_parts) {
   auto& taken = *state.mutable_taken_files();
   for (int i = pass.parts_size() - static_cast<int>(new_parts); i < pass.parts_size(); ++i) {
@@ -240,23 +292,28 @@ void NoteTakenFiles(pb::LedgerState& state, const pb::PassRecord& pass, uint64_t
     };
     const auto shorter = part.has_origin() ? std::ranges::find_if(taken, is_shorter) : taken.end();
     if (shorter != taken.end()) taken.erase(shorter);
-    Describe(pass, part, state.rules(), *taken.Add());
+    *taken.Add() = TakenFileOf(pass, part, state.rules());
   }
-  taken.DeleteSubrange(0, std::max(taken.size() - kTakenFilesKept, 0));
+  if (state.rules() < kRulesWithExcludedBytes) {
+    taken.DeleteSubrange(0, std::max(taken.size() - kTakenFilesKept, 0));
+  } else if (new_parts > 0) {
+    TrimTakenFiles(state);
+  }
+}
+
+std::vector<const pb::TakenFile*> TrainedAmongTaken(const pb::LedgerState& state) {
+  const auto untouched = UntouchedParts(state);
+  std::vector<const pb::TakenFile*> files;
+  for (const pb::TakenFile& file : state.taken_files()) {
+    if (!untouched.contains(FileId(file.pass(), file.name()))) files.push_back(&file);
+  }
+  return files;
 }
 
 std::map<std::string, std::vector<std::string>> TrainedFiles(const pb::LedgerState& state) {
-  absl::flat_hash_set<std::pair<std::string, std::string>> untouched;
-  for (const pb::PassRecord& pass : state.passes()) {
-    const Ranges untrained = UntrainedItems(state, pass);
-    for (const pb::Part& part : pass.parts()) {
-      if (CountIn(untrained, part) == part.items()) untouched.emplace(pass.name(), part.name());
-    }
-  }
   std::map<std::string, std::vector<std::string>> files;
-  for (const pb::TakenFile& file : state.taken_files()) {
-    if (untouched.contains(std::pair(file.pass(), file.name()))) continue;
-    files[file.pass()].push_back(file.path().empty() ? FileNameOf(file.name()) : file.path());
+  for (const pb::TakenFile* file : TrainedAmongTaken(state)) {
+    files[file->pass()].push_back(file->path().empty() ? FileNameOf(file->name()) : file->path());
   }
   return files;
 }
@@ -270,7 +327,7 @@ void UndoTrainingSince(const pb::LedgerState& saved, pb::LedgerState& state) {
     const Ranges after = now == state.passes().end() ? Ranges() : UntrainedItems(state, *now);
     for (const pb::Part& part : then.parts()) {
       if (!IsFile(part) || CountIn(after, part) >= CountIn(before, part)) continue;
-      Describe(then, part, state.rules(), *state.add_undone_files());
+      *state.add_undone_files() = TakenFileOf(then, part, state.rules());
     }
   }
 }
@@ -299,14 +356,15 @@ void UndoFilesSince(const pb::LedgerState& saved, pb::LedgerState& state) {
     undone.SwapElements(kept++, i);
   }
   undone.DeleteSubrange(kept, undone.size() - kept);
-  undone.DeleteSubrange(0, std::max(kept - kTakenFilesKept, 0));
+  undone.DeleteSubrange(0, std::max(kept - std::max(kTakenFilesKept, state.taken_files_size()), 0));
   *state.mutable_taken_files() = saved.taken_files();
+  *state.mutable_earlier_folders() = saved.earlier_folders();
   for (pb::PassRecord& pass : *state.mutable_passes()) {
     if (passes.contains(pass.name())) AskForListing(pass);
   }
 }
 
-std::vector<std::string> SettleUndoneFiles(pb::LedgerState& state, const pb::PassRecord& pass) {
+std::vector<pb::TakenFile> LackedFiles(const pb::LedgerState& state, const pb::PassRecord& pass) {
   absl::flat_hash_set<uint64_t> keys = KeysOfKnown(pass.files());
   keys.insert(pass.contents().begin(), pass.contents().end());
   absl::flat_hash_set<std::string> names;
@@ -315,11 +373,19 @@ std::vector<std::string> SettleUndoneFiles(pb::LedgerState& state, const pb::Pas
     keys.insert(file.contents());
     names.insert(FileNameOf(file.name()));
   }
-  return ForgetUndoneFiles(state, pass.name(), [&](const pb::TakenFile& file) {
+  std::vector<pb::TakenFile> lacked;
+  for (const pb::TakenFile& file : state.undone_files()) {
+    if (file.pass() != pass.name() || keys.contains(file.contents())) continue;
     // What was undone before the upgrade has no hash to be found by.
-    return keys.contains(file.contents()) ||
-           (!file.is_hashed() && names.contains(FileNameOf(file.name())));
-  });
+    if (file.is_hashed() || !names.contains(FileNameOf(file.name()))) lacked.push_back(file);
+  }
+  return lacked;
+}
+
+std::vector<pb::TakenFile> SettleUndoneFiles(pb::LedgerState& state, const pb::PassRecord& pass) {
+  std::vector<pb::TakenFile> lacked = LackedFiles(state, pass);
+  ForgetUndoneFiles(state, pass.name(), [](const pb::TakenFile&) { return true; });
+  return lacked;
 }
 
 std::vector<std::string> SettleUndoneFilesAsBefore(pb::LedgerState& state, const std::string& pass,

@@ -34,21 +34,27 @@ std::vector<std::string> RetireFilesAsBefore(pb::PassRecord& pass, std::string_v
 
 // A part's name without the hash that ends it.
 std::string FileNameOf(std::string_view part);
-// What to tell the user of the files that SettleUndoneFiles returns.
+// What to tell the user of the undone files that are gone.
 std::string DescribeGoneFiles(const std::string& pass, const std::vector<std::string>& gone);
 // The first few, and how many more there are.
 std::string ListFiles(const std::vector<std::string>& names);
 
+pb::TakenFile TakenFileOf(const pb::PassRecord& pass, const pb::Part& part, uint32_t rules);
+// The job keeps those that await their turn, the latest 4,096 others, and the folders of the rest.
 void NoteTakenFiles(pb::LedgerState& state, const pb::PassRecord& pass, uint64_t new_parts);
-// By pass, in its order: those of the latest files that were taken, of which something is trained.
+// Those of the latest files of which something is trained.
+std::vector<const pb::TakenFile*> TrainedAmongTaken(const pb::LedgerState& state);
+// Their paths by pass, in its order.
 std::map<std::string, std::vector<std::string>> TrainedFiles(const pb::LedgerState& state);
 // Before a rollback to `saved`: notes the files that it has, and that were trained further since.
 void UndoTrainingSince(const pb::LedgerState& saved, pb::LedgerState& state);
 // `state` has just been given the passes of `saved`.
 void UndoFilesSince(const pb::LedgerState& saved, pb::LedgerState& state);
-// Forgets the pass's undone files, and returns the names of those that it has not taken again.
-std::vector<std::string> SettleUndoneFiles(pb::LedgerState& state, const pb::PassRecord& pass);
-// Before kRulesWithHashedFiles: of those that the listing lacks.
+// The pass's undone files that it has not taken again.
+std::vector<pb::TakenFile> LackedFiles(const pb::LedgerState& state, const pb::PassRecord& pass);
+// Forgets the pass's undone files, and returns those that it lacks.
+std::vector<pb::TakenFile> SettleUndoneFiles(pb::LedgerState& state, const pb::PassRecord& pass);
+// Before kRulesWithHashedFiles: returns the names of those that the listing lacks.
 std::vector<std::string> SettleUndoneFilesAsBefore(pb::LedgerState& state, const std::string& pass,
                                                    const pb::Listing& listing);
 

@@ -312,7 +312,11 @@ void Ledger::Exclude(const pb::Command::Exclude& exclude, pb::Outcome& outcome) 
 }
 
 void Ledger::KeepExclusions(pb::PassRecord& pass) {
-  if (ApplyExclusions(state_, pass)) NoteIfFinished(pass);
+  std::vector<std::string> elsewhere;
+  if (ApplyExclusions(state_, pass, elsewhere)) NoteIfFinished(pass);
+  if (elsewhere.empty() || state_.rules() < kRulesWithExcludedBytes) return;
+  Note("pass", fmt::format("pass '{}' goes on without what is excluded at another path: {}",
+                           pass.name(), ListFiles(elsewhere)));
 }
 
 void Ledger::NoteNewParts(pb::PassRecord& pass, uint64_t count) {

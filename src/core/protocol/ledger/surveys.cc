@@ -11,18 +11,21 @@
 #include <functional>
 
 #include "core/model/size_limits.h"
+#include "core/protocol/ledger/exclusions.h"
 #include "core/protocol/ledger/file_rules.h"
 #include "core/protocol/ledger/former_keys.h"
 #include "core/protocol/ledger/known_files.h"
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/ledger/pass_files.h"
 #include "core/protocol/ledger/pass_parts.h"
+#include "core/protocol/ledger/rules.h"
 
 namespace paceline {
 namespace {
 
 using Claims = google::protobuf::RepeatedPtrField<pb::Claim>;
 using News = pb::Survey::News;
+using TakenFiles = google::protobuf::RepeatedPtrField<pb::TakenFile>;
 
 // A worker that reads renews its claims several times as often.
 constexpr int64_t kClaimMillis = 8'000;
@@ -139,6 +142,32 @@ void DescribeOpenParts(const pb::PassRecord& pass, uint64_t first_unsaved, pb::F
   *findings.mutable_largest()->mutable_source() = largest->source();
 }
 
+// Before a pass has taken any file, it has no record.
+void AddPaths(const pb::LedgerState& state, const std::string& name, const pb::PassRecord* pass,
+              pb::Findings& findings) {
+  pb::PassRecord fresh;
+  fresh.set_name(name);
+  for (const pb::TakenFile& file : LackedFiles(state, pass != nullptr ? *pass : fresh)) {
+    if (!file.path().empty() && !IsExcluded(state, file)) findings.add_undone(file.path());
+  }
+  for (const pb::Exclusion& each : state.exclusions()) {
+    if (each.pass() == name && !each.keys().empty()) findings.add_excluded(each.path());
+  }
+}
+
+// Takes out the undone files that are still there, though the worker's loop leaves them out.
+TakenFiles ExtractOutside(TakenFiles& undone, const pb::Command::JoinPass& join) {
+  const auto& given = join.survey().news().outside();
+  const absl::flat_hash_set<std::string> paths(given.begin(), given.end());
+  TakenFiles all, outside;
+  all.Swap(&undone);
+  for (pb::TakenFile& file : all) {
+    const bool is_outside = file.pass() == join.name() && paths.contains(file.path());
+    *(is_outside ? outside : undone).Add() = std::move(file);
+  }
+  return outside;
+}
+
 }  // namespace
 
 pb::Findings Ledger::FindingsOf(const pb::Command::JoinPass& join) const {
@@ -147,6 +176,7 @@ pb::Findings Ledger::FindingsOf(const pb::Command::JoinPass& join) const {
   pb::Findings findings;
   if (survey.has_news()) return findings;
   findings.set_version(version());
+  if (survey.wants_paths()) AddPaths(state_, join.name(), pass, findings);
   if (pass == nullptr) {
     findings.set_states(std::string(survey.stamps_size(), 'f'));
     findings.set_awaits_whole_listing(HasUndoneFiles(state_, join.name()));
@@ -219,7 +249,10 @@ void Ledger::TakeNews(const pb::Command& command, pb::Outcome& outcome) {
     Note("pass", std::move(event));
   NoteNewParts(pass, pass.parts_size() - parts_before);
   GrantClaims(record, news, blank, *outcome.mutable_findings());
-  if (news.listed_all()) NoteWholeListing(pass, outcome);
+  if (!news.listed_all()) return;
+  const TakenFiles outside = ExtractOutside(*state_.mutable_undone_files(), join);
+  NoteWholeListing(pass, outcome);
+  state_.mutable_undone_files()->MergeFrom(outside);
 }
 
 bool Ledger::WorkerHasGone(const pb::Claim& claim) const {
@@ -234,7 +267,11 @@ void Ledger::NoteWholeListing(pb::PassRecord& pass, pb::Outcome& outcome) {
   outcome.set_new_parts(outcome.new_parts() + pass.parts_size() - parts_before);
   NoteNewParts(pass, pass.parts_size() - parts_before);
   if (!HasUndoneFiles(state_, pass.name())) return;
-  const std::vector<std::string> gone = SettleUndoneFiles(state_, pass);
+  std::vector<std::string> gone;
+  for (const pb::TakenFile& file : SettleUndoneFiles(state_, pass)) {
+    if (state_.rules() < kRulesWithExcludedBytes || !IsExcluded(state_, file))
+      gone.push_back(FileNameOf(file.name()));
+  }
   if (gone.empty()) return;
   outcome.set_notice(DescribeGoneFiles(pass.name(), gone));
   Note("pass", outcome.notice());

@@ -1,0 +1,71 @@
+"""`paceline train` beside another run, and `predict` on a line that may be a header."""
+
+import json
+import os
+import random
+import subprocess
+
+import pytest
+
+
+def table(cells, seed, rows=500):
+    draw = random.Random(seed)
+    lines = (f"{draw.randint(0, 1)}\t{draw.choice(cells)}\n" for _ in range(rows))
+    return "click\ttags\n" + "".join(lines)
+
+
+@pytest.fixture
+def start(up):
+    job = up(patient=True, shards=1, replicas=1).job
+
+    def start(*words):
+        command = ["paceline", *map(str, words), "--job", job]
+        return subprocess.Popen(command, text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+
+    return start
+
+
+def outcome(run):
+    output, errors = run.communicate(timeout=120)
+    return errors if run.returncode else output
+
+
+def examples(run):
+    return json.loads(outcome(run))["examples"]
+
+
+def test_a_run_does_not_overwrite_a_reading_that_was_settled_while_it_read(start, tmp_path):
+    numbers, pipe = tmp_path / "numbers.tsv", tmp_path / "lists.tsv"
+    numbers.write_text(table(["108,136", "1,250", "250"], 1))
+    os.mkfifo(pipe)
+    slow = start("train", pipe, "--json")
+    with open(pipe, "w") as lists:  # It has loaded the model's record by now.
+        assert examples(start("train", numbers, "--json")) == 400
+        lists.write(table(["12,57,3", "108,136", "250"], 2))
+    assert "another run has changed how the model reads" in outcome(slow)
+    assert examples(start("train", numbers, "--json")) == 0
+
+
+def test_runs_whose_readings_differ_but_fit_both_train(start, tmp_path):
+    files = [tmp_path / f"{part}.tsv" for part in range(3)]
+    for part, (file, cells) in enumerate(zip(files, ["ab", ["c d", "e"], ["f|g", "h"]], strict=True)):
+        file.write_text(table(cells, part).replace("tags", f"tags{part}", 1))
+    runs = [start("train", it, "--json", f"--keep=tags{at}") for at, it in enumerate(files)]
+    assert list(map(examples, runs)) == [400] * 3
+    again = [start("train", it, "--json", f"--keep=tags{at}") for at, it in enumerate(files)]
+    assert list(map(examples, again)) == [0] * 3
+
+
+def test_a_header_of_other_words_is_not_scored(start, tmp_path):
+    draw, file = random.Random(0), tmp_path / "rows.csv"
+    rows = [f"{draw.choice(['news', 'shop', 'mail'])},user{row}\n" for row in range(100)]
+    file.write_text("click,site,user\n" + "".join(f"{draw.randint(0, 1)},{it}" for it in rows))
+    examples(start("train", file, "--json"))
+
+    def predict(first, *options):
+        file.write_text(first + "".join(rows))
+        return outcome(start("predict", file, "--columns=site,user", *options))
+
+    assert "may be a header" in predict("domain,visitor\n")
+    assert len(predict("domain,visitor\n", "--keep=site").splitlines()) == 101
+    assert len(predict("news,visitor\n").splitlines()) == 101
