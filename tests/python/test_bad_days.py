@@ -10,7 +10,7 @@ from unittest import mock
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from data_files import batches, events, first_batch, ids_of, trained, warnings, write
+from data_files import batches, events, first_batch, ids_of, trained, warnings, write, write_old
 from deltalake import DeltaTable, write_deltalake
 from skips import skipping
 
@@ -347,7 +347,7 @@ def test_a_file_in_no_partition_is_named_and_stops_no_other(cluster, tmp_path, f
     data = tmp_path / "data"
     arrive(data, 8, 9)
     write(data / "stray.parquet", 0, 10)
-    (data / "day=9_$folder$").touch()
+    write_old(data / "day=9_$folder$", b"")
     assert trained(cluster, "p", data, 10, filters=filters) == ids(9)
     for said in capfd.readouterr().err, warnings(cluster):
         assert "stray.parquet" in said
@@ -362,7 +362,7 @@ def test_columns_are_those_of_the_whole_folder_in_every_window(cluster, tmp_path
         return batch
 
     data = tmp_path / "data"
-    for day, names in enumerate(["abx", "ba"]):
+    for day, names in enumerate(["ab", "ba", "abx"]):
         (data / f"day={day}").mkdir(parents=True)
         pq.write_table(pa.table({it: [day] for it in names}), data / f"day={day}" / "a.parquet")
     assert window("order", 1).column_names[:2] == ["a", "b"]

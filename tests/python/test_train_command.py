@@ -16,7 +16,7 @@ def table(cells, seed, rows=500):
 
 @pytest.fixture
 def start(up):
-    job = up(patient=True, shards=1, replicas=1).job
+    job = up(shards=1, replicas=1).job
 
     def start(*words):
         command = ["paceline", *map(str, words), "--job", job]
@@ -31,7 +31,9 @@ def outcome(run):
 
 
 def examples(run):
-    return json.loads(outcome(run))["examples"]
+    output = outcome(run)
+    assert run.returncode == 0, output
+    return json.loads(output)["examples"]
 
 
 def test_a_run_does_not_overwrite_a_reading_that_was_settled_while_it_read(start, tmp_path):
@@ -48,12 +50,11 @@ def test_a_run_does_not_overwrite_a_reading_that_was_settled_while_it_read(start
 
 def test_runs_whose_readings_differ_but_fit_both_train(start, tmp_path):
     files = [tmp_path / f"{part}.tsv" for part in range(3)]
-    for part, (file, cells) in enumerate(zip(files, ["ab", ["c d", "e"], ["f|g", "h"]], strict=True)):
-        file.write_text(table(cells, part).replace("tags", f"tags{part}", 1))
-    runs = [start("train", it, "--json", f"--keep=tags{at}") for at, it in enumerate(files)]
-    assert list(map(examples, runs)) == [400] * 3
-    again = [start("train", it, "--json", f"--keep=tags{at}") for at, it in enumerate(files)]
-    assert list(map(examples, again)) == [0] * 3
+    for part, cells in enumerate(["ab", ["c d", "e"], ["f g", "h"]]):
+        files[part].write_text(table(cells, part))
+    for expected in 400, 0:
+        runs = [start("train", file, "--json", "--batch=20") for file in files]
+        assert list(map(examples, runs)) == [expected] * 3
 
 
 def test_a_header_of_other_words_is_not_scored(start, tmp_path):

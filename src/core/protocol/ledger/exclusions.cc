@@ -53,8 +53,9 @@ std::string PlaceInTable(const pb::TakenFile& file, uint32_t rules) {
   return is_logged ? FileNameOf(file.name()) : "";
 }
 
-// Whether it gives the very rows that are excluded, with their partition's values.
-bool HasRowsOf(const pb::Exclusion& files, const pb::TakenFile& file, uint32_t rules) {
+bool Covers(const pb::Exclusion& files, const pb::TakenFile& file, uint32_t rules) {
+  if (files.pass() != file.pass()) return false;
+  if (file.bytes_key() != 0 && HasKey(files, file.bytes_key())) return true;
   if (LiesIn(file, files, rules) || HasKey(files, file.contents())) return true;
   const std::string whole = PlaceInTable(file, rules);
   for (std::string_view place = whole; !place.empty();) {
@@ -65,14 +66,9 @@ bool HasRowsOf(const pb::Exclusion& files, const pb::TakenFile& file, uint32_t r
   return false;
 }
 
-bool Covers(const pb::Exclusion& files, const pb::TakenFile& file, uint32_t rules) {
-  return files.pass() == file.pass() &&
-         (HasRowsOf(files, file, rules) || (file.bytes_key() != 0 && HasKey(files, file.bytes_key())));
-}
-
-// Of a file that it covers, so that it still does once that has moved.
+// If it covers the file, it still will once that has moved.
 void LearnKeys(pb::Exclusion& files, const pb::TakenFile& file, uint32_t rules) {
-  if (!HasRowsOf(files, file, rules)) return;
+  if (!Covers(files, file, rules)) return;
   AddKey(files, file.contents());
   if (file.bytes_key() != 0) AddKey(files, file.bytes_key());
   const std::string place = PlaceInTable(file, rules);
@@ -95,6 +91,20 @@ void RecoverPath(pb::TakenFile& file, std::filesystem::path near,
   }
 }
 
+// Those to which the files that were `seen` have been moved or copied.
+void AddLaterPaths(const pb::PassRecord& pass, std::vector<pb::TakenFile>& seen) {
+  const auto bytes_of = [](const pb::TakenFile& file) {
+    return file.bytes_key() != 0 ? file.bytes_key() : file.contents();
+  };
+  absl::flat_hash_set<uint64_t> keys;
+  for (const pb::TakenFile& file : seen) keys.insert({file.contents(), bytes_of(file)});
+  for (const pb::NamedFile& named : pass.files().named()) {
+    if (named.part().source().hash().empty()) continue;
+    pb::TakenFile file = TakenFileOf(pass, named.part(), kRulesWithExclusions);
+    if (keys.contains(file.contents()) || keys.contains(bytes_of(file))) seen.push_back(file);
+  }
+}
+
 // The pass's latest files, also those that a rollback has undone. `pass` is null if it has no record.
 std::vector<pb::TakenFile> SeenBy(const pb::LedgerState& state, const pb::Exclusion& wanted,
                                   const pb::PassRecord* pass) {
@@ -112,6 +122,7 @@ std::vector<pb::TakenFile> SeenBy(const pb::LedgerState& state, const pb::Exclus
   for (const pb::Part& part : pass->parts()) {
     if (part.has_source()) seen.push_back(TakenFileOf(*pass, part, kRulesWithExclusions));
   }
+  if (state.rules() >= kRulesWithExcludedBytes) AddLaterPaths(*pass, seen);
   return seen;
 }
 
@@ -139,7 +150,7 @@ bool HasEarlierFolder(const pb::LedgerState& state, const pb::Exclusion& files) 
 bool HasTrained(const pb::LedgerState& state, const std::vector<const pb::TakenFile*>& trained,
                 const pb::Exclusion& files) {
   return HasEarlierFolder(state, files) || std::ranges::any_of(trained, [&](const auto* file) {
-           return file->pass() == files.pass() && HasRowsOf(files, *file, kRulesWithExcludedBytes);
+           return Covers(files, *file, kRulesWithExcludedBytes);
          });
 }
 
@@ -236,7 +247,7 @@ bool ApplyExclusions(pb::LedgerState& state, pb::PassRecord& pass,
   for (pb::Exclusion* each : exclusions) {
     // One that an earlier release made has only some of the keys.
     for (const pb::TakenFile& file : state.undone_files()) {
-      if (rules >= kRulesWithExcludedBytes && file.pass() == pass.name()) LearnKeys(*each, file, rules);
+      if (rules >= kRulesWithExcludedBytes) LearnKeys(*each, file, rules);
     }
   }
   bool has_set_aside = false;

@@ -376,8 +376,9 @@ std::vector<pb::TakenFile> LackedFiles(const pb::LedgerState& state, const pb::P
   std::vector<pb::TakenFile> lacked;
   for (const pb::TakenFile& file : state.undone_files()) {
     if (file.pass() != pass.name() || keys.contains(file.contents())) continue;
-    // What was undone before the upgrade has no hash to be found by.
-    if (file.is_hashed() || !names.contains(FileNameOf(file.name()))) lacked.push_back(file);
+    // A table's file has no hash to be found by, nor has what was undone before the upgrade.
+    const bool is_logged = state.rules() >= kRulesWithExcludedBytes && pass.files().has_cursor();
+    if ((file.is_hashed() && !is_logged) || !names.contains(FileNameOf(file.name()))) lacked.push_back(file);
   }
   return lacked;
 }
