@@ -117,7 +117,9 @@ def release(path: str, day: int, served_loss: float) -> bool:
 def go_on_without(path: str, series: str, inbox: Inbox) -> None:
     inbox.exclude(path)  # First, or it would be trained again, as the files before it will be.
     bad = set(paceline.exclude("clicks"))  # An earlier rollback has left its own in the series.
-    clean = [it for it in paceline.list_checkpoints(series) if bad.isdisjoint(it["files"]["clicks"])]
+    clean = [
+        it for it in paceline.list_checkpoints(series) if bad.isdisjoint(it["files"]["clicks"])
+    ]
     paceline.restore(clean[-1]["path"], replace=True)
     inbox.wait_until_trained()
 

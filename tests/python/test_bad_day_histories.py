@@ -31,7 +31,12 @@ class History:
         self.arrive()
         self.save()
         self.train()
-        acts = [self.arrive, self.train] * 3 + [self.move, self.exclude, self.save, self.go_back] * 2
+        acts = [self.arrive, self.train] * 3 + [
+            self.move,
+            self.exclude,
+            self.save,
+            self.go_back,
+        ] * 2
         for _ in range(12):
             self.draw.choice(acts)()
         self.train(filters=None)
@@ -43,7 +48,9 @@ class History:
         self.story.append(" ".join(map(str, words)).replace(str(self.home), ""))
 
     def spelled(self, path):
-        return self.draw.choice([self.data, self.data / ".." / "data"]) / path.relative_to(self.data)
+        return self.draw.choice([self.data, self.data / ".." / "data"]) / path.relative_to(
+            self.data
+        )
 
     def times(self):
         with paceline.observe(self.job) as observer:
@@ -80,7 +87,9 @@ class History:
         options.setdefault("filters", self.draw.choice([None, window]))
         self.note("train", options["filters"])
         before = self.times()
-        files = paceline.FilePass(self.name, self.spelled(self.data), 3, columns=self.columns, **options)
+        files = paceline.FilePass(
+            self.name, self.spelled(self.data), 3, columns=self.columns, **options
+        )
         with self.cluster.connect("w") as worker:
             table = worker.sparse(self.name, 1)
             try:

@@ -190,7 +190,7 @@ def test_no_rollback_brings_an_excluded_day_back(cluster, tmp_path, capfd):
         paceline.checkpoint(tmp_path / name, cluster.job)
     excluded = {"p": paceline.exclude("p", data / "day=1", cluster.job)}
     paceline.checkpoint(tmp_path / "knowing", cluster.job)
-    with pytest.raises(ValueError, match="has trained on .*day=1, which pass 'p' excludes"):
+    with pytest.raises(ValueError, match=r"has trained on .*day=1, which pass 'p' excludes"):
         restore("bad")
     assert restore("knowing") == excluded
     assert "day=1" in capfd.readouterr().err

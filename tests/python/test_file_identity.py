@@ -392,18 +392,19 @@ def test_plain_text_is_taken_once_it_has_rested(cluster, folder, short_rest, clo
 
 
 def test_text_rests_though_its_file_server_is_days_behind(cluster, folder, short_rest, monkeypatch):
+    def look(rest, files, look=resting.Rest.look):
+        look(rest, files)
+        if not writer.ident:
+            writer.start()
+
     def append():
         with open(folder / "a.csv", "ab") as file:
             file.write(lines(3, 6))
 
-    def summarize(*arguments):
-        if (folder / "a.csv").read_bytes() == lines(0, 3):
-            threading.Timer(0.3, append).start()
-        return text_files.summarize_text(*arguments)
-
+    writer = threading.Timer(0.3, append)
     ahead = SimpleNamespace(**vars(time) | {"time": lambda: time.time() + 3 * 24 * 3600})
     monkeypatch.setattr(resting, "time", ahead)
-    monkeypatch.setattr(reading, "summarize_text", summarize)
+    monkeypatch.setattr(resting.Rest, "look", look)
     folder.mkdir()
     (folder / "a.csv").write_bytes(lines(0, 3))
     assert trained(cluster, "p", folder, 8) == span(0, 6)

@@ -24,8 +24,10 @@ def assert_day_1_stays_out_when_moved(job):
     for name in "parquet", "text":
         os.renames(f"{name}/day=1", f"{name}/bad/day=1")
     os.rename("table", "elsewhere")
-    assert [train(job, "parquet"), train(job, "text"), train(job, "table", "elsewhere")] == [[2]] * 3
-    with pytest.raises(ValueError, match="day=1, which pass '.*' excludes"):
+    for name, place in zip(DAILY, ["parquet", "text", "elsewhere"], strict=True):
+        assert train(job, name, place) == [2]
+    assert "now gone" not in story.run(job, "events")
+    with pytest.raises(ValueError, match=r"day=1, which pass '.*' excludes"):
         paceline.restore("late", job, replace=True)
 
 

@@ -33,7 +33,9 @@ def test_the_rest_of_each_arrival_joins_the_next(up, tmp_path, kind, mode, worke
 
     def train(name):
         with cluster.connect(name) as worker:
-            for step, batch in worker.steps(make("p", folder, BATCH, wait=math.inf, drop_last=True)):
+            for step, batch in worker.steps(
+                make("p", folder, BATCH, wait=math.inf, drop_last=True)
+            ):
                 step.push().wait()
                 seen.append(ids_of(batch))
 
@@ -62,6 +64,8 @@ def test_the_last_rest_is_skipped_when_the_wait_has_run_out(up, tmp_path):
     cluster = up(patient=True, shards=1, replicas=1)
     write(tmp_path / "data" / "a.parquet", 0, 20)
     began = time.monotonic()
-    assert trained(cluster, "p", tmp_path / "data", BATCH, wait=1, drop_last=True) == [*range(BATCH)]
+    assert trained(cluster, "p", tmp_path / "data", BATCH, wait=1, drop_last=True) == [
+        *range(BATCH)
+    ]
     assert time.monotonic() > began + 1
     assert trained(cluster, "p", tmp_path / "data", BATCH) == []

@@ -99,8 +99,9 @@ void StrayLines::NoteFirstRows(std::span<const std::string> rows, char separator
         Excerpt(column.name), Excerpt(first), has_header_ ? "a row of units" : "a header");
   }
   if (unit.empty() && !has_header_ && !first_recurs && StandsAlone(table, columns_)) {
-    unit = "only this line shares no word with another, so it may be a header. Remove it, or pass "
-           "--keep with any column if it is an example";
+    unit =
+        "only this line shares no word with another, so it may be a header. Remove it, or pass "
+        "--keep with any column if it is an example";
   }
   unit_ = std::move(unit);
 }

@@ -16,7 +16,7 @@ from paceline._files.kin import FirstRead, TextKin
 from paceline._files.options import FilePass
 from paceline._files.paths import FilePath, is_there, path_of
 from paceline._files.reading import Hashed, Reader
-from paceline._files.resting import RESTLESS, Rest, has_surely_rested, is_as_found, refuse_download
+from paceline._files.resting import RESTLESS, Rest, is_as_found, refuse_download
 from paceline._files.s3 import S3, SCHEME
 from paceline._files.source import Part, Source, place_in_shuffle
 from paceline._files.survey import Findings, Halted, Message, Survey, encode, fault, shown
@@ -29,6 +29,7 @@ _SECONDS_BETWEEN_RENEWALS = 2.0
 _SECONDS_TO_DOUBT_A_CLAIM = 4.0
 _SHORTEST_NAP, _LONGEST_NAP = 0.005, 0.25
 _MOST_SECONDS_BETWEEN_PAID_LOOKS = 30.0  # Each worker's listing of a bucket costs money.
+_MOVED = "has the bytes of a file that the pass had in another partition"  # As in file_rules.cc.
 _UNDONE = "was undone by a rollback, and this loop's filters or path leave it out"
 
 
@@ -108,7 +109,7 @@ class Folder(Source):
         self._failures.note(part.stamp, is_proved_bad=False)
 
     def is_sound(self, cause: str) -> bool:
-        return cause in (STRAY, UNFINISHED, _UNDONE)
+        return cause in (STRAY, UNFINISHED, _UNDONE, _MOVED)
 
     def _end_needless_rests(self, survey: Survey) -> None:
         """A file that the job knows as it is has rested before."""
@@ -253,9 +254,7 @@ class Folder(Source):
             read = self._reader.read_through(file, self._kind, with_former_keys, pulse)
             if self._kind == TEXT:
                 texts.complete(read, pulse)
-            if self._kind == TEXT and (
-                not has_surely_rested(file) or (read.summary and read.summary.ends_in_mid_line)
-            ):
+            if read.summary and read.summary.ends_in_mid_line:
                 self._rest.watch(file, pulse)
             is_whole = True
         except (Unusable, OSError) as error:

@@ -11,7 +11,9 @@ from paceline._files.survey import shown
 
 Troubles = dict[FilePath | str, str]  # What a listing had to leave out, and why.
 
-UNFINISHED = "is named as if it were unfinished. If it is whole, rename it or give the pass its path"
+UNFINISHED = (
+    "is named as if it were unfinished. If it is whole, rename it or give the pass its path"
+)
 
 _HIDDEN = re.compile(r"^[._]|\.tmp$", re.IGNORECASE)
 # How Hadoop, rsync, rclone, browsers and editors name unfinished files. So may finished ones be.

@@ -10,11 +10,11 @@ import base64
 import hashlib
 import itertools
 import json
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
-from dataclasses import dataclass, field, replace
-from functools import cache, cached_property
+from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -72,10 +72,7 @@ class Reader:
         self, options: FilePass, files: list[Found], listed: list[Found], hashed: Hashed
     ) -> None:
         self._options, self._files, self._listed, self._hashed = options, files, listed, hashed
-        self._marks, self._by_mark = hashed.marks, cache(self._mark_all)
-        self._by_size: dict[int, list[Found]] = defaultdict(list)
-        for file in listed:
-            self._by_size[file.status.st_size].append(file)
+        self._marks = hashed.marks
         self._types: dict[str, Any] = {}  # Of the columns of the files before `_unsearched`.
         self._unsearched = 0
 
@@ -117,9 +114,8 @@ class Reader:
         name = f"{short(shown(Path(*path.parts[self._depth_of_top :])))}#{summary.hash.hex()}#1"
         hashes = b"".join([summary.hash, *summary.aliases])
         source = {"hash": encode(hashes), "opening": summary.opening, "stamp": file.stamp}
-        source["bytes_key"] = summary.bytes_key
         message = reading(name, file.shown, summary.items, details, **source) | former
-        message["key_as_read"] = summary.key_as_read
+        message["part"]["source"]["bytes_key"], message["key_as_read"] = summary.keys
         return FirstRead(file, message, summary)
 
     def open(self, part: Part, path: FilePath) -> DataFile:
@@ -193,19 +189,20 @@ class Reader:
         # The loop could not tell its rows from those of the same bytes in another partition.
         is_alike = self._options.columns is not None and (as_read != partition or not partition)
         may_have_moved = rows and is_alike and not (self._keys_below and self._has_twin(file))
-        summary = Summary(own, rows, rows, parquet.piece, aliases=aliases)
-        bytes_key = _key_of(bare) if rows and partition else 0
-        key_as_read = _key_of(read) if may_have_moved else 0
-        return replace(summary, bytes_key=bytes_key, key_as_read=key_as_read), details
+        keys = _key_of(bare) if rows and partition else 0, _key_of(read) if may_have_moved else 0
+        return Summary(own, rows, rows, parquet.piece, aliases=aliases, keys=keys), details
 
     def _has_twin(self, file: Found) -> bool:
         """Whether a file with its size and its ends lies in another partition."""
-        twins = self._by_mark(file.status.st_size).get(self._marks.get(file.stamp, ""), ())
+        twins = self._by_mark.get(self._marks.get(file.stamp, ""), ())
         return any(each.partition != file.partition and is_there(each.path) for each in twins)
 
-    def _mark_all(self, size: int) -> dict[str, list[Found]]:
-        alike, files = self._by_size[size], defaultdict(list)
-        for file in alike if len(alike) > 1 else ():
+    @cached_property
+    def _by_mark(self) -> dict[str, list[Found]]:
+        """The listed files that share their size with another, and with one in the window."""
+        sizes, files = Counter(file.status.st_size for file in self._listed), defaultdict(list)
+        shared = {size for file in self._files if sizes[size := file.status.st_size] > 1}
+        for file in (each for each in self._listed if each.status.st_size in shared):
             with suppress(OSError):
                 if file.stamp not in self._marks:
                     self._marks[file.stamp] = mark_of(file.path)

@@ -46,11 +46,12 @@ class Rest:
         self._quiet_since, self._looked_at = {}, time.monotonic()
         for file in files:
             age = 0 if file.shown in self._misdated else now - file.status.st_mtime
-            if age >= REST_SECONDS + _SECONDS_OF_SKEW or file.stamp in self._rested:
+            is_old = age >= REST_SECONDS + _SECONDS_OF_SKEW
+            if file.stamp in self._rested or (is_old and not _may_be_growing(file)):
                 continue
             if file.stamp in earlier:
                 since = earlier[file.stamp]
-            elif _cannot_show_its_end(file):
+            elif is_old or _cannot_show_its_end(file):
                 self._unfinished.add(file.stamp)
                 since = now if file.status.st_size else now - max(age, 0)
             else:
@@ -67,7 +68,7 @@ class Rest:
         }
 
     def watch(self, file: Found, pulse: Pulse) -> None:
-        """Until it has rested or changed. Its time may be wrong.
+        """Until it has rested or changed. It looks unfinished, so its time may be wrong.
 
         The files behind it wait too, and so keep their order.
         """
@@ -105,10 +106,11 @@ class Rest:
         )
 
 
-def has_surely_rested(file: Found) -> bool:
-    """By the file server's own clock, which may be any time behind this one."""
-    status = file.status
-    return not isinstance(status, os.stat_result) or status.st_ctime - status.st_mtime >= REST_SECONDS
+def _may_be_growing(file: Found) -> bool:
+    """Text, however old it seems, unless its file server's own clock has seen it rest."""
+    if not isinstance(status := file.status, os.stat_result) or file.path.suffix == ".parquet":
+        return False
+    return status.st_ctime - status.st_mtime < REST_SECONDS
 
 
 def is_as_found(file: Found) -> bool:

@@ -1,5 +1,5 @@
 """Parquet is trained with no columns=. It moves from state=new/ to state=done/ before a loop with
-columns=["id"] has seen it, so it is another file. In the control such a loop comes before the move.
+columns=["id"] has seen it, and is not trained again. In the control such a loop comes first.
 
 With --delta, a delete that 0.8.0 saw has left the log before the first loop of this release, which
 stops before the backfill. In the control, a loop comes before the log is cleaned.
@@ -47,7 +47,7 @@ def move(job, control):
     if control:
         train(["id"])
     os.rename("clicks/state=new", "clicks/state=done")
-    return train(["id"]) != (0 if control else 100)
+    return train(["id"]) != 0
 
 
 def main(job, folder, control):

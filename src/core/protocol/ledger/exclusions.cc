@@ -105,11 +105,13 @@ void AddLaterPaths(const pb::PassRecord& pass, std::vector<pb::TakenFile>& seen)
   }
 }
 
-// The pass's latest files, also those that a rollback has undone. `pass` is null if it has no record.
+// The pass's latest files, also those that a rollback has undone. `pass` is null if it has no
+// record.
 std::vector<pb::TakenFile> SeenBy(const pb::LedgerState& state, const pb::Exclusion& wanted,
                                   const pb::PassRecord* pass) {
   std::vector<pb::TakenFile> seen;
-  const auto places = PlacesOfKnown(pass != nullptr ? pass->files() : pb::FileRecord::default_instance());
+  const auto places =
+      PlacesOfKnown(pass != nullptr ? pass->files() : pb::FileRecord::default_instance());
   for (const auto* files : {&state.undone_files(), &state.taken_files()}) {
     for (const pb::TakenFile& file : *files) {
       if (file.pass() != wanted.pass()) continue;
@@ -232,7 +234,8 @@ void AddExclusionsOf(const pb::LedgerState& saved, pb::LedgerState& state) {
     if (own == state.exclusions_size()) {
       *state.add_exclusions() = each;
     } else if (state.rules() >= kRulesWithExcludedBytes) {
-      for (const uint64_t key : each.keys()) AddKey(*state.mutable_exclusions(static_cast<int>(own)), key);
+      for (const uint64_t key : each.keys())
+        AddKey(*state.mutable_exclusions(static_cast<int>(own)), key);
     }
   }
 }

@@ -378,7 +378,8 @@ std::vector<pb::TakenFile> LackedFiles(const pb::LedgerState& state, const pb::P
     if (file.pass() != pass.name() || keys.contains(file.contents())) continue;
     // A table's file has no hash to be found by, nor has what was undone before the upgrade.
     const bool is_logged = state.rules() >= kRulesWithExcludedBytes && pass.files().has_cursor();
-    if ((file.is_hashed() && !is_logged) || !names.contains(FileNameOf(file.name()))) lacked.push_back(file);
+    if ((file.is_hashed() && !is_logged) || !names.contains(FileNameOf(file.name())))
+      lacked.push_back(file);
   }
   return lacked;
 }
