@@ -116,6 +116,18 @@ def test_a_worker_gives_up_what_it_holds_of_an_excluded_file(cluster, tmp_path):
     assert not warnings(cluster)
 
 
+def test_no_step_that_begins_after_an_exclusion_gets_its_rows(up, tmp_path):
+    cluster = up(patient=True, shards=1, replicas=1, mode="async")
+    arrive(tmp_path, *range(4))
+    days = []
+    with cluster.connect("w") as worker:
+        for step, batch in worker.steps(paceline.FilePass("p", tmp_path / "day=*", 5)):
+            days.append(ids_of(batch)[0] // 100)
+            step.push().wait()
+            paceline.exclude("p", tmp_path / f"day={days[-1]}", cluster.job)
+    assert days == [0, 1, 2, 3]
+
+
 def test_a_path_that_the_pass_has_not_seen_must_be_meant(cluster, tmp_path, monkeypatch):
     data = tmp_path / "data"
     arrive(data, 10)

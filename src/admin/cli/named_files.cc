@@ -1,9 +1,12 @@
 // `admit`, `retire` and `exclude`: what the operator says about the files of a pass.
 #include <google/protobuf/stubs/common.h>
 
+#include <thread>
+
 #include "admin/cli/action.h"
 #include "admin/cli/output.h"
 #include "core/protocol/ledger/pass_parts.h"
+#include "core/protocol/timing/views.h"
 #include "runtime/storage/local_path.h"
 
 namespace paceline {
@@ -91,6 +94,8 @@ int Exclude(const FileOptions& options, bool has_path) {
   Operator connection(options.job);
   options.Run(connection, Recall(options.pass));
   const pb::Outcome outcome = options.Run(connection, command);
+  // Workers hold some of it. By then each has heard, unless it is cut off.
+  if (!outcome.notice().empty()) std::this_thread::sleep_for(kViewLease);
   const std::vector<std::string> paths(outcome.names().begin(), outcome.names().end());
   if (options.json) {
     PrintJson({{"version", outcome.version()}, {"excluded", paths}});

@@ -35,8 +35,11 @@ WEIGHTS = {
 }
 
 
-def command(*words, kill_after=0):
-    """Gives its report, or None if it has failed. It may take effect all the same."""
+def command(*words, kill_after=0, refusal=None):
+    """Gives its report, or None if it has failed. It may take effect all the same.
+
+    It gives the `refusal` if it has met that, and so has changed nothing.
+    """
     began, timeout = now(), [] if words == ("status",) else ["--timeout", "8"]
     line = [PROGRAM, *words, *timeout, "--job", "job", "--json"]
     process = subprocess.Popen(line, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
@@ -48,7 +51,7 @@ def command(*words, kill_after=0):
     if report and words == ("status",):
         report = {key: report[key] for key in ("version", "examples", "can_commit", "promoted")}
     log("cli", args=words, t0=began, out=report, err=errors[-200:])
-    return report
+    return refusal if refusal and refusal in errors else report
 
 
 class Operator:
@@ -144,7 +147,8 @@ class Operator:
             return
         log("rollback0", name=(path := random.choice(kept)))
         words = "restore", path, "--replace", "--undo-ended"
-        while not command(*words, kill_after=random.choice([0, 0, 0, 0.1, 1])):
+        excluded = "the checkpoint has trained on"  # The judge then finds no era for it.
+        while not command(*words, kill_after=random.choice([0, 0, 0, 0.1, 1]), refusal=excluded):
             time.sleep(0.5)
         while not ((status := self.status()) and status["can_commit"]):
             time.sleep(0.2)

@@ -276,6 +276,18 @@ bool ApplyExclusions(pb::LedgerState& state, pb::PassRecord& pass,
   return has_set_aside;
 }
 
+std::vector<std::string> ExcludedButHeld(const pb::LedgerState& state, const pb::PassRecord& pass) {
+  Ranges held;
+  for (const pb::WorkerRecord& worker : state.workers()) {
+    if (worker.pass() == pass.name()) held.MergeFrom(worker.share());
+  }
+  std::vector<std::string> paths;
+  for (const pb::Part& part : PartsOf(pass, held)) {
+    if (IsExcluded(part)) paths.push_back(part.source().path());
+  }
+  return paths;
+}
+
 std::vector<pb::TakenFile> TrainedExclusions(const pb::LedgerState& state) {
   std::vector<pb::TakenFile> found;
   const std::vector<const pb::TakenFile*> trained = TrainedAmongTaken(state);

@@ -24,6 +24,8 @@ void AddExclusionsOf(const pb::LedgerState& saved, pb::LedgerState& state);
 bool ApplyExclusions(pb::LedgerState& state, pb::PassRecord& pass,
                      std::vector<std::string>& elsewhere);
 
+// The excluded files of which workers still hold items.
+std::vector<std::string> ExcludedButHeld(const pb::LedgerState& state, const pb::PassRecord& pass);
 // The pass and the path of each exclusion of which the job has trained something.
 std::vector<pb::TakenFile> TrainedExclusions(const pb::LedgerState& state);
 // Before a rollback. Throws InvalidArgument if `saved` has trained what the job excludes, unless it

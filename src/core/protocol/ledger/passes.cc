@@ -304,6 +304,8 @@ void Ledger::Exclude(const pb::Command::Exclude& exclude, pb::Outcome& outcome) 
   // A rollback may have taken it away.
   if (pb::PassRecord* pass = MutablePass(exclude.files().pass()); pass && pass->has_files()) {
     KeepExclusions(*pass);
+    if (state_.rules() >= kRulesWithExcludedBytes && !exclude.files().path().empty())
+      outcome.set_notice(ListFiles(ExcludedButHeld(state_, *pass)));
     pass->mutable_files()->set_changed_unix_millis(unix_millis_);
   }
   for (const pb::Exclusion& each : state_.exclusions()) {
