@@ -167,6 +167,7 @@ void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
     if (restore.replace() && RunsBeside(ended, state_) && !ended.empty() && !restore.undo_ended()) {
       Refuse(ObjectionToUndoing(ended));
     }
+    if (restore.replace()) RequireNothingExcluded(restore.begin(), state_);
     NoteEndedWorkers(ended, state_);
     restore.replace() ? BeginRollback(restore, effect) : BeginRestore(restore.begin(), effect);
     state_.set_restoring(restore.checkpoint());
@@ -176,6 +177,9 @@ void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
     outcome.set_restore_began_at(state_.restore_began_at());
     *outcome.mutable_ended_workers() = state_.ended_workers();
     *outcome.mutable_undone_files() = state_.undone_files();
+    if (state_.rules() >= kRulesWithExcludedBytes) {
+      for (pb::TakenFile& each : TrainedExclusions(state_)) *outcome.add_excluded_files() = std::move(each);
+    }
     for (const pb::WorkerRecord& worker : state_.workers()) {
       if (replacing()) outcome.add_names(worker.name());
     }
@@ -214,6 +218,7 @@ void Ledger::BeginRestore(const pb::LedgerState& saved, RoundEffect& effect) {
         in_training >> 20, capacity_bytes_ >> 19));
   }
 
+  AddExclusionsOf(saved, state_);
   TakeOver(saved, effect);
   PostponePendingRates(saved, state_);
   effect.scale = RoundScale{.clock = TrainingClock()};  // Rows expire by the saved clock.
@@ -261,6 +266,9 @@ void Ledger::BeginRollback(const pb::Command::Restore& restore, RoundEffect& eff
   }
   SetMode(RangeOf(*saved.schedule().rbegin()));
 
+  // Of a checkpoint from the job's own past, it lacks only those that were undone since.
+  if (kept < saved.version() || state_.rules() < kRulesWithExcludedBytes)
+    AddExclusionsOf(saved, state_);
   TakeOver(saved, effect);
   // A worker that has skipped past the horizon cannot rejoin lower, so all others come up to it.
   for (const pb::WorkerRecord& worker : state_.workers()) {
@@ -311,7 +319,6 @@ void Ledger::TakeOver(const pb::LedgerState& saved, RoundEffect& effect) {
   state_.set_archived_passes(saved.archived_passes());
   // The checkpoint's archive names members of its own.
   state_.set_last_member(std::max(state_.last_member(), saved.last_member()));
-  AddExclusionsOf(saved, state_);
   for (pb::PassRecord& pass : *state_.mutable_passes()) {
     pass.set_since_version(version());
     pass.clear_permits();
