@@ -185,7 +185,8 @@ void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
     *outcome.mutable_ended_workers() = state_.ended_workers();
     *outcome.mutable_undone_files() = state_.undone_files();
     if (state_.rules() >= kRulesWithExcludedBytes) {
-      for (pb::TakenFile& each : TrainedExclusions(state_)) *outcome.add_excluded_files() = std::move(each);
+      for (pb::TakenFile& each : TrainedExclusions(state_))
+        *outcome.add_excluded_files() = std::move(each);
     }
     for (const pb::WorkerRecord& worker : state_.workers()) {
       if (replacing()) outcome.add_names(worker.name());
