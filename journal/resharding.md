@@ -44,7 +44,6 @@ So goodput misses the goal there. 2 GB has not been timed.
 
 Dense tables and admission's counts go whole in each copy, and so in the pause. If the changes do not fit in memory, the last copy is whole, and the job waits for it.
 Nothing paces the copies: on simulated links that were full already, they have made workers take a primary for unreachable.
-A coordinator reads the job file only as it starts. If it has missed a move that etcd then forgets, and the old servers are deleted, it waits for them until it is restarted.
 A client cuts its kept steps under its own lock.
 
 The simulator draws reshards from seed 3,000,000,000 on. No test notices if a fence does not count as a change of the job (`ChangesJob`). The simulator has no followers, and reads no snapshot across a move: `tests/python/test_reshard.py` does.

@@ -1,3 +1,5 @@
+#include "admin/status/maintenance.h"
+
 #include "cluster/cli_test.h"
 #include "runtime/net/address.h"
 
@@ -6,6 +8,19 @@ namespace {
 
 using testing::HasSubstr;
 using testing::Not;
+
+TEST(CanStop, CountsNoReplicaThatIsFarBehind) {
+  Report report;
+  report.status.set_active(true);
+  report.status.set_can_commit(true);
+  report.nodes.push_back({{.name = "coordinator"}, NodeKind::kCoordinator});
+  for (const char* name : {"a", "b", "c"})
+    report.nodes.push_back({{.name = name}, NodeKind::kServer, 0});
+  for (NodeReport& node : report.nodes) node.state = NodeState::kOk;
+  report.nodes.back().lags = true;
+  EXPECT_EQ(CostOfStopping(report, {"a"}), "shard 0 would have to wait for c to catch up");
+  EXPECT_EQ(CostOfStopping(report, {"c"}), "");
+}
 
 class Maintenance : public CliTest {
  protected:

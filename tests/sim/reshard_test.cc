@@ -1,4 +1,6 @@
 // Moving a running job to another number of shards.
+#include <ranges>
+
 #include "core/protocol/timing/resharding.h"
 #include "sim/story.h"
 
@@ -51,6 +53,38 @@ class Reshard : public Story {
     const CoordinatorProcess& active = job_->ActiveCoordinator();
     return active.running() &&
            active.Status().waiting_for().find("last changes") != std::string::npos;
+  }
+
+  // Returns what puts etcd, the coordinators and the first servers back as they are now.
+  std::function<void()> BackUpOldHosts() {
+    std::map<ReplicaProcess*, SimulatedDisk::Contents> disks;
+    for (ReplicaProcess& replica : job_->replicas()) {
+      if (replica.layout() == 0) disks[&replica] = replica.disk().contents();
+    }
+    return [this, disks, record = job_->etcd().value()] {
+      for (CoordinatorProcess& coordinator : job_->coordinators()) coordinator.CutPower();
+      for (const auto& [replica, disk] : disks) {
+        replica->CutPower();
+        replica->disk().contents() = disk;
+        replica->Start();
+      }
+      job_->etcd().Restore(record);
+      for (CoordinatorProcess& coordinator : job_->coordinators()) coordinator.Start();
+    };
+  }
+
+  void ExpectToAwaitTheNewServersAfter(const std::function<void()>& restore) {
+    auto later = job_->replicas() | std::views::filter([](const ReplicaProcess& replica) {
+                   return replica.layout() == 1;
+                 });
+    for (ReplicaProcess& replica : later) replica.CutPower();
+    restore();
+    RunFor(5s);
+    EXPECT_THAT(job_->ActiveCoordinator().Status().waiting_for(),
+                testing::HasSubstr("the new servers of a reshard"));
+    for (ReplicaProcess& replica : later) replica.Start();
+    AwaitProgress(30s);
+    Observe();
   }
 
   size_t handovers_ = 0;
@@ -155,10 +189,75 @@ TEST_F(Reshard, TheOldServersStayFencedThoughEtcdAndEveryCoordinatorForget) {
   MoveTo(3);
   for (CoordinatorProcess& coordinator : job_->coordinators()) coordinator.CutPower();
   job_->etcd().RollBack(100000);
+  Lose(Kind::kHello, nullptr, nullptr);  // The new servers would tell them.
   for (CoordinatorProcess& coordinator : job_->coordinators()) coordinator.Start();
   AwaitProgress(30s);
   Observe();
   EXPECT_GT(world_.counted("fence found after etcd forgot it"), 0);
+}
+
+TEST_F(Reshard, OldHostsFromABackupDoNotUndoIt) {
+  Start(2);
+  const auto restore = BackUpOldHosts();
+  MoveTo(3);
+  restore();
+  AwaitProgress(30s);
+  Observe();
+}
+
+TEST_F(Reshard, OldHostsWaitForTheNextServersOfTheirJobFile) {
+  Start(2);
+  const auto restore = BackUpOldHosts();
+  MoveTo(3);
+  for (CoordinatorProcess& coordinator : job_->coordinators())
+    coordinator.config().next_layout = job_->next_layout().value();
+  ExpectToAwaitTheNewServersAfter(restore);
+}
+
+TEST_F(Reshard, OldHostsWaitForTheNextServersOfTheirLedger) {
+  Start(2);
+  job_->Reshard(3);
+  server("s0a.1").Pause();
+  Await("the reshard", [&] { return ledger().has_resharding(); });
+  AwaitProgress();
+  const auto restore = BackUpOldHosts();
+  server("s0a.1").Resume();
+  AwaitMove(3);
+  ExpectToAwaitTheNewServersAfter(restore);
+}
+
+TEST_F(Reshard, TheOperatorCanGoOnWithoutANextServer) {
+  Start(2);
+  job_->Reshard(3);
+  server("s0a.1").CutPower();
+  Await("the reshard", [&] { return ledger().has_resharding(); });
+  Quiesce();
+  RunFor(2s);
+  BackUpOldHosts()();
+  const Version before = version();
+  RunFor(5s);
+  ASSERT_EQ(version(), before);
+  pb::GoOn consent;
+  consent.add_without("s0a.1");
+  job_->ActiveCoordinator().GoOn(consent);
+  LetWorkersGoOn();
+  AwaitProgress(30s);
+}
+
+TEST_F(Reshard, ACoordinatorThatMissedItLearnsOfItFromTheNewServers) {
+  Start(2);
+  const std::string before = job_->etcd().value();
+  CoordinatorProcess& absent = job_->coordinators().back();
+  absent.Pause();
+  MoveTo(3);
+  job_->Reshard(3);  // The old servers go.
+  for (CoordinatorProcess& coordinator : job_->coordinators()) {
+    if (&coordinator != &absent) coordinator.CutPower();
+  }
+  job_->etcd().Restore(before);
+  absent.Resume();
+  AwaitProgress(30s);
+  Observe();
 }
 
 TEST_F(Reshard, AnEtcdFromBeforeItNeedsNoOldServer) {

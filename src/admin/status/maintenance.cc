@@ -18,6 +18,7 @@ constexpr const char* kCoordinators = "the job";
 struct Group {
   size_t voters = 0;
   std::vector<const NodeReport*> left;
+  std::vector<const NodeReport*> behind;
   bool touched = false;
 
   bool HasMajorityFor(const NodeReport& node) const {
@@ -43,6 +44,8 @@ std::string NamesOf(const std::vector<const NodeReport*>& nodes) {
 
 std::string CostToMajority(const std::string& name, const Group& group) {
   if (2 * group.left.size() <= group.voters) {
+    if (2 * (group.left.size() + group.behind.size()) > group.voters)
+      return fmt::format("{} would have to wait for {} to catch up", name, NamesOf(group.behind));
     return fmt::format("{} would lose its majority, with {} of {} left", name, group.left.size(),
                        group.voters);
   }
@@ -112,7 +115,8 @@ std::string CostOfStopping(const Report& report, const std::set<std::string>& no
     Group& group = groups[GroupOf(node)];
     ++group.voters;
     group.touched = group.touched || nodes.contains(node.name);
-    if (node.state == NodeState::kOk && !nodes.contains(node.name)) group.left.push_back(&node);
+    if (node.state == NodeState::kOk && !nodes.contains(node.name))
+      (node.lags ? group.behind : group.left).push_back(&node);
   }
   groups.erase("");
   for (const auto& [name, group] : groups) {

@@ -156,11 +156,6 @@ void Cluster::FollowLayout() {
   const bool has_moved =
       next_layout_->number() == server_oracle_.layout() && ledger.version() > ledger.resharded_at();
   if (!has_moved && next_layout_->number() > ledger.abandoned_layout()) return;
-  // If etcd forgot the move too, such a one would need a restart. See journal/resharding.md.
-  const auto is_unaware = [&](const CoordinatorProcess& coordinator) {
-    return coordinator.running() && coordinator.Status().layout() < next_layout_->number();
-  };
-  if (has_moved && std::ranges::any_of(coordinators_, is_unaware)) return;
   for (ReplicaProcess& replica : replicas_) {
     if (replica.layout() != server_oracle_.layout()) replica.Retire();
   }

@@ -143,8 +143,21 @@ void Coordinator::OnReplicaBeat(Peer from, pb::ReplicaBeat beat) {
   if (at && sequencer_) sequencer_->OnReplicaBeat(*at);
 }
 
+// The record, the job file and the old servers may all be back from before a reshard.
+void Coordinator::OnHelloOfLaterLayout(const pb::Node& server, bool has_served) {
+  if (recovery_) recovery_->OnNextServer(server, has_served);
+  if (!has_served) return;
+  // Nobody promises generation 0, but the refusal has the slot map, which lists the layout.
+  Message request;
+  request.envelope.mutable_promise_request()->set_holder_boot(config_.boot);
+  host_.Introduce(server);
+  host_.Send(PeerOfNode(server.name()), std::move(request));
+}
+
 void Coordinator::OnNodeMessage(Peer from, Message& message) {
   pb::Envelope& envelope = message.envelope;
+  if (envelope.has_hello() && envelope.hello().layout() > config_.layout)
+    OnHelloOfLaterLayout(envelope.hello(), /*has_served=*/!message.payload.empty());
   if (LayoutOfSender(envelope).value_or(config_.layout) != config_.layout) return;
   switch (envelope.body_case()) {
     case pb::Envelope::kFilled:
@@ -166,6 +179,8 @@ void Coordinator::OnNodeMessage(Peer from, Message& message) {
     case pb::Envelope::kSpareOffer:
       return roster_.OnOffer(from, envelope.spare_offer());
     case pb::Envelope::kPromiseReply:
+      if (envelope.promise_reply().asked().generation() == 0)
+        FollowLayout(envelope.promise_reply().slot_map().layout());
       if (recovery_) recovery_->OnReply(from, envelope.promise_reply());
       return FollowGeneration();
     case pb::Envelope::kLedgerReply:
@@ -205,6 +220,7 @@ void Coordinator::Tick() {
   }
   if (recovery_) recovery_->Tick();
   FollowGeneration();
+  lag_.Tick(keeper_.record().round(), host_.Now());
   health_.Tick();
   leaders_.Tick(sequencer_.has_value());
   if (sequencer_) sequencer_->Tick();
@@ -226,8 +242,7 @@ void Coordinator::Resign(uint64_t generation_seen) {
 }
 
 // A generation has one layout, so the holder begins another.
-void Coordinator::FollowLayout() {
-  const pb::Layout& recorded = keeper_.record().slot_map().layout();
+void Coordinator::FollowLayout(const pb::Layout& recorded) {
   if (recorded.number() <= config_.layout || recorded.shards().empty()) return;
   host_.Log(fmt::format("the job has {} shards now", recorded.shards_size()));
   sequencer_.reset();
@@ -241,11 +256,12 @@ void Coordinator::FollowLayout() {
     config_.shards.emplace_back(shard.replicas().begin(), shard.replicas().end());
   config_.spares.assign(layout.spares().begin(), layout.spares().end());
   roster_.ForgetAll();
+  keeper_.ForgetEarlierLayout();
   keeper_.Resign(keeper_.record().generation());
 }
 
 void Coordinator::FollowGeneration() {
-  FollowLayout();
+  FollowLayout(keeper_.record().slot_map().layout());
   if (recovery_ && recovery_->refused_by() != 0) keeper_.Resign(recovery_->refused_by());
   if (generation_ != keeper_.generation()) {
     if (generation_ != 0) host_.Log(fmt::format("generation {} is over", generation_));
@@ -286,6 +302,7 @@ pb::Status Coordinator::Status(const pb::StatusRequest& request) const {
       pb::Status::Replica& replica = *status.add_replicas() =
           Describe(roster_, roster_.slot({shard, index}));
       replica.set_shard(shard);
+      replica.set_lags(lag_.Lags(roster_.slot({shard, index}).beat));
       replica.set_incoming(index == roster_.voters());
       for (const ReplicaRoster::Slot& peer : roster_.slots(shard)) {
         if (roster_.AreCut(roster_.slot({shard, index}), peer))
@@ -302,6 +319,8 @@ pb::Status Coordinator::Status(const pb::StatusRequest& request) const {
     for (const auto& [name, node] : recovery_->servers()) {
       if (roster_.FindServer(name) == nullptr) *status.add_spares()->mutable_node() = node;
     }
+    for (const auto& [name, node] : recovery_->silent_next_servers())
+      *status.add_spares()->mutable_node() = node;
     status.set_waiting_for(recovery_->WaitingFor());
     status.set_lost(recovery_->JobIsLost());
   } else if (std::string misfit = Misfit(config_, keeper_.record().slot_map()); !misfit.empty()) {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "core/protocol/coordinator/coordinator_host.h"
+#include "core/protocol/coordinator/lag_watch.h"
 #include "core/protocol/coordinator/leaders.h"
 #include "core/protocol/coordinator/record_keeper.h"
 #include "core/protocol/coordinator/recovery.h"
@@ -37,12 +38,13 @@ class Coordinator {
   void OnBeatsOfHost(pb::Bundle bundle);
   void OnReplicaBeat(Peer from, pb::ReplicaBeat beat);
   void OnRelay(Peer from, Message message);
+  void OnHelloOfLaterLayout(const pb::Node& server, bool has_served);
   void OnNodeMessage(Peer from, Message& message);
   void OnStatusRequest(Sender from, const pb::StatusRequest& request);
   void OnRecordChanged();
   void Resign(uint64_t generation_seen);
   void FollowGeneration();
-  void FollowLayout();
+  void FollowLayout(const pb::Layout& recorded);
 
   CoordinatorConfig config_;  // With the servers of the latest layout that it has known.
   CoordinatorHost& host_;
@@ -56,6 +58,7 @@ class Coordinator {
   std::optional<Recovery> recovery_;
   std::optional<Sequencer> sequencer_;
   StrayWorkers strays_;
+  LagWatch lag_;
   Time ticked_;
 };
 

@@ -184,8 +184,7 @@ void RecordKeeper::Learn(std::string value) {
         fmt::format("the commit record in etcd has format {}, and this release reads 1 to {}",
                     record_.format(), kFormat));
   }
-  // etcd has forgotten a reshard. The new servers' ledger has their slot map.
-  if (record_.slot_map().layout().number() < config_.layout) record_.clear_slot_map();
+  ForgetEarlierLayout();
   if (value != value_) writes_seen_ = std::min(writes_seen_ + 1, kWritesOfTheLiving);
   value_ = std::move(value);
   if (record_.generation() != generation_before) {
@@ -241,6 +240,10 @@ void RecordKeeper::Release(Releases releases) {
 void RecordKeeper::MoveTo(const pb::LedgerState& ledger) {
   MoveSlotMap(ledger.resharding().layout(), ledger.resharding().copy().round(), slot_map_);
   RequestConfirmation();
+}
+
+void RecordKeeper::ForgetEarlierLayout() {
+  if (record_.slot_map().layout().number() < config_.layout) record_.clear_slot_map();
 }
 
 void RecordKeeper::Restamp(const std::string& slot_map_before) {

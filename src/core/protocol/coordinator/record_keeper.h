@@ -70,6 +70,8 @@ class RecordKeeper {
   void Add(pb::Succession succession) { *successions_.Add() = std::move(succession); }
   // Names the layout that the ledger is moving to, with the commit as it is.
   void MoveTo(const pb::LedgerState& ledger);
+  // Drops a slot map from before the config's layout. The new servers' ledger has theirs.
+  void ForgetEarlierLayout();
   // Puts back the commit and the slot map that `record` has, and etcd has forgotten.
   void Reinstate(const pb::CommitRecord& record);
   bool Reinstating() const { return !Confirmed(reinstatement_); }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/base/host_name.h"
 #include "core/protocol/ledger/clipping.h"
 #include "core/protocol/timing/replication.h"
 #include "core/protocol/timing/views.h"
@@ -48,6 +49,24 @@ void Recovery::Meet(const pb::Node& node) {
 
 void Recovery::MeetServersOf(const pb::SlotMap& slot_map) {
   for (const pb::Assignment& entry : slot_map.assignments()) Meet(entry.node());
+}
+
+// Without proof, all that have answered may be from before a move that the job then made.
+void Recovery::MeetNextServers(const pb::LedgerState& ledger) {
+  for (const pb::Layout* next : {&config_.next_layout, &ledger.resharding().layout()}) {
+    if (next->number() <= std::max(config_.layout, ledger.abandoned_layout())) continue;
+    for (const pb::Layout::Shard& shard : next->shards()) {
+      for (const pb::Node& node : shard.replicas()) {
+        if (!unused_.contains(node.name())) silent_next_.emplace(node.name(), node);
+      }
+    }
+  }
+}
+
+void Recovery::OnNextServer(const pb::Node& server, bool has_served) {
+  if (has_served) return void(silent_next_.emplace(server.name(), server));
+  unused_.insert(server.name());
+  silent_next_.erase(server.name());
 }
 
 // Everyone is asked again, since what a replica holds can change.
@@ -179,6 +198,13 @@ std::string Recovery::Obstacle(const RollCall& roll_call, const pb::GoOn& consen
       return fmt::format("shard {} has no majority that answers", shards_fenced_);
   }
   if (!is_judged) return roll_call.objection();
+  for (const auto& [name, node] : silent_next_) {
+    if (!roll_call.HasNoProof() || std::ranges::count(consent.without(), name) > 0) continue;
+    return fmt::format(
+        "the new servers of a reshard to answer, since the job may have moved to them. Start {} on "
+        "{}, or see `paceline go-on --help`",
+        name, HostOf(node.address()));
+  }
   if (ChooseBase(roll_call.committed()).version() < consent.version()) {
     return fmt::format("a replica that holds version {}, which `paceline go-on` named",
                        consent.version());
@@ -238,6 +264,7 @@ void Recovery::AskForLedger(RoundId base) {
 
 void Recovery::OnLedger(pb::LedgerState ledger) {
   if (!base_ || ledger.round() != *base_) return;
+  MeetNextServers(ledger);
   const RollCall roll_call = CallRoll(consent_);
   if (!Obstacle(roll_call, consent_).empty() || roll_call.AmendedRecord()) return;
   const Tip& committed = roll_call.committed();

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,15 +34,18 @@ class Recovery {
 
   void OnReply(Peer from, const pb::PromiseReply& reply);
   void OnLedger(pb::LedgerState ledger);
+  // One of a later layout says whether the job has moved to it.
+  void OnNextServer(const pb::Node& server, bool has_served);
   void Tick();
-  // A client has seen a version, so the job is not new, whatever its folders say.
 
   void Allow(pb::GoOn consent) { consent_ = std::move(consent); }
   pb::Prospect ProspectOf(const pb::GoOn& consent) const;
   bool JobIsLost() const { return CallRoll(consent_).JobIsLost(); }
   // All that may hold a shard.
   const std::map<std::string, pb::Node>& servers() const { return testimony_.servers; }
-  // One of them that must answer, and has not. 0 if there is none.
+  // Those that a reshard was to move the job to, and that have not denied that it did.
+  const std::map<std::string, pb::Node>& silent_next_servers() const { return silent_next_; }
+  // One of `servers` that must answer, and has not. 0 if there is none.
   Peer awaited() const { return awaited_; }
   std::optional<Inheritance>& result() { return result_; }
   // A generation that a replica has promised to another coordinator; 0 if none is in the way.
@@ -57,6 +61,7 @@ class Recovery {
 
   void Meet(const pb::Node& node);
   void MeetServersOf(const pb::SlotMap& slot_map);
+  void MeetNextServers(const pb::LedgerState& ledger);
   void Withdraw(const std::string& name);
   void ForgetTheUnreachable();
   void CountFenced();
@@ -82,6 +87,8 @@ class Recovery {
   const pb::CommitRecord& record_ = testimony_.record;
   std::map<Peer, std::string> names_;
   std::map<std::string, Time> answered_at_;
+  std::set<std::string> unused_;
+  std::map<std::string, pb::Node> silent_next_;
   std::optional<pb::CommitRecord> amended_record_;
   std::string waiting_for_;
   Peer awaited_ = 0;

@@ -50,6 +50,7 @@ void Heartbeat::SayHello() {
   for (const auto& [coordinator, when] : greeted_) {
     if (host_.Now() - when < ForShards(timing::kHelloAfter, shards_)) continue;
     Message message;
+    if (has_served_()) message.payload = {Bytes::CopyOf("served")};
     *message.envelope.mutable_hello() = report_().node();
     host_.Send(coordinator, std::move(message));
   }

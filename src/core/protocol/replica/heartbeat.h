@@ -14,8 +14,13 @@ namespace paceline {
 // hears them: otherwise a one-way cut would look like health.
 class Heartbeat {
  public:
-  Heartbeat(Host& host, uint32_t shards, std::function<pb::ReplicaBeat()> report)
-      : host_(host), shards_(shards), report_(std::move(report)) {}
+  // A hello has a payload if the replica `has_served` since a reshard.
+  Heartbeat(Host& host, uint32_t shards, std::function<pb::ReplicaBeat()> report,
+            std::function<bool()> has_served)
+      : host_(host),
+        shards_(shards),
+        report_(std::move(report)),
+        has_served_(std::move(has_served)) {}
 
   void Start(const std::vector<pb::Node>& coordinators);
   void Follow(Peer coordinator) { active_ = coordinator; }
@@ -43,6 +48,7 @@ class Heartbeat {
   Host& host_;
   uint32_t shards_;
   std::function<pb::ReplicaBeat()> report_;
+  std::function<bool()> has_served_;
   Peer active_ = 0;
   std::map<Peer, Time> greeted_;
   std::optional<Detour> detour_;

@@ -57,6 +57,8 @@ class Replica {
   // It holds steps that the job has gone on without. It then does nothing more, so that its owner
   // can set its files aside before they are overwritten.
   bool diverged() const { return diverged_; }
+  // The last that it knows to be committed. Its tables may be a little behind.
+  Version version() const { return ledger_.version(); }
   // Of the rounds that it holds, known to be committed or not.
   Version HighestVersion() const;
   // It freed its tables for a peer's image, which then failed to arrive. It does nothing more, and
@@ -124,6 +126,7 @@ class Replica {
   // Each with the version at which it parts from the job.
   std::map<RoundId, Version> UnheardSteps(const Tip& job) const;
   void NoteHeardBy(const pb::Promise& promise);
+  bool HasServedSinceReshard() const;
 
   // replica_votes.cc: what it tells its peers, and tells and promises the coordinator.
   void OnDirective(Peer from, const pb::Directive& directive);

@@ -64,6 +64,12 @@ void Replica::NoteHeardBy(const pb::Promise& promise) {
   heard_in_eras_.insert(EraOf(promise.generation(), promise.holder_boot()));
 }
 
+// A copy alone proves nothing, since the job may yet give the reshard up. A round on top does.
+bool Replica::HasServedSinceReshard() const {
+  return !ledger_.state().slot_map().layout().shards().empty() &&
+         HighestVersion() > ledger_.state().resharded_at();
+}
+
 Version Replica::HighestVersion() const {
   Version highest = ledger_.version();
   for (const auto& [id, round] : tree_.above()) highest = std::max(highest, round->version());

@@ -212,6 +212,8 @@ pb::ReplicaBeat Replica::Report() const {
     beat.set_prepared_digest(logged_.digest);
     if (logged_.part) *beat.mutable_prepared_part() = *logged_.part;
   }
+  const RoundId on_disk = std::max(logged_.id, archive_.queued_bytes() == 0 ? tree_.root() : 0);
+  if (on_disk != beat.prepared_round()) beat.set_logged_round(on_disk);
   beat.set_sealing_round(sealing_);
   beat.set_missing_round(missing_);
   if (const auto key = staging_area_.Withheld()) beat.set_withheld_by(key->first);
