@@ -23,7 +23,21 @@ and which forbids a plain rename.
 
 A job in memory is left as it was. A kill of all its replicas loses its steps whether it was moved or not.
 
-**What remains.** As root, a kill between the deletion and the end of the copy, which begins within 20 ms. `up` then refuses, and says so.
+**Third guard: hard links.** With the first two, a kill between the deletion and the end of the rescue still lost steps, and that time grew with the shard.
+No code runs between a deletion and a kill, so the files need a name outside the folder beforehand. A deleted file cannot be linked again.
+
+| when to link | what is left open | what it costs |
+|---|---|---|
+| Always | Only a folder whose parent cannot take links | Every job has a second folder. Deleting one that has crashed frees no disk, and keeps ids that were to be erased |
+| Once `data` has been listed | The same, and `noatime` | `du`, `find` and `rm -r` itself list it, so nearly as much |
+| **Once the notice has been read** | Also replicas that do not run between that and their deletion | The second folder, from a backup until `down` |
+
+A replica asks before each acknowledgement and every 20 ms, and keeps the links in step with its segments and snapshot. A copy takes them only once they have no other name, and it lies at another path:
+a backup that is put back in the job's place must not get the later steps. A rescue is then one rename.
+
+**What remains.** As root: `mv` reads the notice so late that the replicas have not linked their files when it deletes them, or they cannot (`noatime`, or a parent that they may not write in). They are then killed before they have
+written the files out. `up` refuses, and says so. Until the deletion a move cannot be told from a backup, so closing this means that deleting a job does not delete its data.
+`kill_amid_a_move_loses_steps.py` shows it.
 
 **Tests.** `kill_after_a_move_loses_steps.py` runs a real `mv` with and without root's rights, and a plain deletion. `MovedFolder.*` has spares, and
 replicas that get no moment.

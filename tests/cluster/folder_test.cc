@@ -202,9 +202,48 @@ TEST_F(MovedFolder, SavesNothingMoreAndLosesNothingToAKill) {
   EXPECT_FALSE(exists(place));
 }
 
+TEST_F(MovedFolder, LosesNothingThoughItsReplicasEndWithTheirFiles) {
+  Must(job(), {"up", "--shards", "1"});
+  Add(job(), 1);
+  const fs::path links = RescueNotice(ReadJobFile(job())).links();
+  const auto fill_segments = [&] {
+    Worker worker = connect(job(), "ballast", 60s);
+    const Table table = worker.dense("ballast", 2'000'000);
+    const std::vector<float> ones(table.size, 1);
+    for (int i = 0; i < 12; ++i) worker.begin(60s).push({{table, {}, ones}}).wait(60s);
+  };
+  auto nodes = Move(
+      [&] {
+        fill_segments();
+        Add(job(), 1);
+      },
+      {"shard0-a", "shard0-b", "shard0-c"});
+  for (auto& [name, process] : nodes) process.Kill();
+  Must(moved(), {"up"});
+  EXPECT_EQ(Sum(moved()), 2);
+  EXPECT_FALSE(exists(links));
+}
+
+TEST_F(Folder, ABackupOfARunningJobTakesNothingLaterAndLeavesNothingBehind) {
+  Must(job(), {"up", "--shards", "1", "--replicas", "1"});
+  Add(job(), 1);
+  const fs::path links = RescueNotice(ReadJobFile(job())).links();
+  EXPECT_FALSE(exists(links));
+  const fs::path backup = Copy(job(), "backup");
+  Add(job(), 1);
+  Must(backup, {"up"});
+  EXPECT_EQ(Sum(backup), 1);
+  Must(backup, {"down"});
+  EXPECT_TRUE(exists(links / "shard0-a"));
+  Must(job(), {"down"});
+  EXPECT_FALSE(exists(links));
+}
+
 TEST_F(MovedFolder, GoesOnOnlyIfForcedWhenItsReplicasEndedBeforeTheirFiles) {
   Must(job(), {"up", "--shards", "1"});
   Add(job(), 1);
+  // Nothing can be linked there.
+  WritePrivateFile(RescueNotice(ReadJobFile(job())).links(), "");
   auto nodes = Move([] {}, {"shard0-a", "shard0-b"});
   for (const char* command : {"up", "down"}) {
     const Finished refused = Run(moved(), {command});

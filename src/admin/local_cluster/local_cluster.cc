@@ -176,6 +176,7 @@ LocalCluster::~LocalCluster() {
     }
     RequireNoOtherMachine(job_);
     RemoveMachineMarks(job_);
+    RemoveLinks(job_);
   } catch (const std::exception& error) {
     fmt::print(stderr, "paceline: {}\n", error.what());  // The nodes still end with this process.
   }
@@ -191,8 +192,10 @@ void LocalCluster::Up(Duration timeout) {
     const FolderLock lock(path());
     RequireInSight(job_);
     MarkThisMachine(job_);
-    if (!IsRunningFromItsFolder(job_) && Running(NodeKind::kServer).empty())
+    if (!IsRunningFromItsFolder(job_) && Running(NodeKind::kServer).empty()) {
+      RemoveLinks(job_);
       RescueNotice::Post(job_);
+    }
     SyncJobFiles(job_);
     EtcdStarter etcd(*this);
     for (const EtcdMemberSpec* member : etcd.Start(job_.etcd_members))
@@ -327,6 +330,7 @@ std::string LocalCluster::Down(const DownOptions& options) {
         path()));
   }
   RemoveMachineMarks(job_);
+  RemoveLinks(job_);
   RescueNotice::Remove(job_);
   if (!lost_in_move.empty()) return lost_in_move;
   if (loss.empty()) remove(UnsavedMark(job_));

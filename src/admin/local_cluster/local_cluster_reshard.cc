@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "admin/local_cluster/local_cluster.h"
+#include "admin/local_cluster/rescue.h"
 #include "admin/process/pid_file.h"
 #include "runtime/config/files.h"
 
@@ -14,6 +15,17 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kStarter = "_starter";
 constexpr std::string_view kRetired = ".retired-v1";  // It names the server's folder.
+
+// What was set aside may be the only copy of another history, and is the operator's to delete.
+void RemoveServersFolder(const fs::path& folder) {
+  if (is_directory(symlink_status(folder))) {
+    for (const fs::path& entry : std::vector<fs::path>(fs::directory_iterator(folder), {})) {
+      if (!entry.filename().string().starts_with("set-aside-")) remove_all(entry);
+    }
+    if (!is_empty(folder)) return;
+  }
+  remove(folder);
+}
 
 }  // namespace
 
@@ -50,7 +62,8 @@ void LocalCluster::RemoveRetired(bool running_too) {
     if (process) process->Kill();
     // A folder elsewhere is the user's own, and may be that of a job which this one is a copy of.
     const fs::path data_dir = ReadFile(mark);
-    if (!data_dir.empty() && data_dir.is_relative()) remove_all(path() / data_dir);
+    if (!data_dir.empty() && data_dir.is_relative()) RemoveServersFolder(path() / data_dir);
+    RemoveLinks(job_, name);
     remove(PidFile(job_, name));
     remove(mark);
   }

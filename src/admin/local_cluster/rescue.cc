@@ -13,6 +13,7 @@
 #include "admin/process/poll.h"
 #include "core/base/wall_clock.h"
 #include "runtime/config/files.h"
+#include "runtime/config/home.h"
 #include "runtime/config/rescue_notice.h"
 #include "runtime/storage/held_disk.h"
 
@@ -46,13 +47,33 @@ std::optional<OpenFiles> OpenFilesIn(const fs::path& data_dir, const Process& pr
   return files;
 }
 
+// The servers whose linked files still have names in some job's folder.
+std::vector<ServerSpec> LinkedElsewhere(const Job& job, const fs::path& links) {
+  std::vector<ServerSpec> servers = job.ServersOfBothLayouts();
+  std::erase_if(servers, [&](const ServerSpec& server) {
+    const fs::path proof = links / server.name / HeldDisk::kProof;
+    return !exists(proof) || hard_link_count(proof) == 1;
+  });
+  return servers;
+}
+
+// A backup that is put back in the job's own place is meant to go on from what it holds.
+bool HasOrphanedLinks(const Job& job) {
+  const fs::path links = RescueNotice(job).links();
+  return is_directory(links) && HasOutlivedItsOriginal(job) && LinkedElsewhere(job, links).empty();
+}
+
 // What the server has rescued by itself. None if it held no shard, and empty if it left nothing.
 std::optional<OpenFiles> RescuedFilesOf(const Job& job, const ServerSpec& server) {
   OpenFiles files;
   if (!HasRescuedFiles(job)) return files;
-  const fs::path folder = RescueNotice(job).place() / server.name;
+  const RescueNotice notice(job);
+  fs::path folder = notice.place() / server.name;
+  if (!exists(folder) && HasOrphanedLinks(job)) folder = notice.links() / server.name;
   if (!exists(folder)) return files;
-  for (const fs::path& file : fs::directory_iterator(folder)) files[file.filename()] = file;
+  for (const fs::path& file : fs::directory_iterator(folder)) {
+    if (!file.filename().string().starts_with('_')) files[file.filename()] = file;
+  }
   return files.empty() ? std::nullopt : std::optional(files);
 }
 
@@ -87,14 +108,28 @@ void AdoptDraft(const fs::path& data_dir) {
 }  // namespace
 
 bool HasRescuedFiles(const Job& job) {
-  return RescueNotice::IsPosted(job) && exists(RescueNotice(job).place());
+  return RescueNotice::IsPosted(job) &&
+         (exists(RescueNotice(job).place()) || HasOrphanedLinks(job));
 }
 
 void RemoveRescuedFiles(const Job& job) {
   if (!HasRescuedFiles(job)) return;
   const fs::path place = RescueNotice(job).place();
+  const fs::path links = RescueNotice(job).links();
   RescueNotice::Remove(job);  // First, so that half of them are never taken for all.
   remove_all(place);
+  remove_all(links);
+}
+
+void RemoveLinks(const Job& job, const std::string& server) {
+  if (!RescueNotice::IsPosted(job)) return;
+  const fs::path links = RescueNotice(job).links();
+  const auto is_own = [&](const ServerSpec& linked) {
+    const fs::path proof = linked.data_dir / HeldDisk::kProof;
+    return exists(proof) && equivalent(proof, links / linked.name / HeldDisk::kProof);
+  };
+  if (exists(links) && std::ranges::all_of(LinkedElsewhere(job, links), is_own))
+    LinkedFiles::Discard(server.empty() ? links : links / server);
 }
 
 void RescueDeletedFiles(const Job& job) {

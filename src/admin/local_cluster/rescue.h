@@ -8,9 +8,12 @@
 
 namespace paceline {
 
-// Whether old replicas have written their deleted files out, beside the job's former folder.
+// Whether old replicas have left their deleted files beside the job's former folder.
 bool HasRescuedFiles(const Job& job);
 void RemoveRescuedFiles(const Job& job);
+// Removes the links that servers have made since the folder was copied: all, or those of one. A
+// copy leaves those of its original alone.
+void RemoveLinks(const Job& job, const std::string& server = "");
 
 // Pauses the old replicas, and puts their files in place of the copies, which it sets aside. Of a
 // replica that has ended, it takes those written out. It may be repeated. Throws Error if a saved

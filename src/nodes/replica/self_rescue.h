@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <memory>
 #include <string>
 #include <thread>
 
@@ -11,7 +11,8 @@
 namespace paceline {
 
 // Once a local cluster's folder has been moved to another file system, what a server has saved
-// since the copy is only in its open files. This writes them out at once, so a kill loses nothing.
+// since the copy is only in its open files. This gives those second names as soon as the copy
+// shows, or else writes them out after the deletion, so a kill loses nothing.
 // admin/local_cluster/rescue.h takes them into the new folder.
 class SelfRescue {
  public:
@@ -20,12 +21,13 @@ class SelfRescue {
 
  private:
   void Watch(const std::stop_token& stop) const;
+  void LinkIfCopied() const;
   bool IsDue() const;
   void Rescue() const;
 
   const std::string server_;
   HeldDisk* const disk_;
-  std::optional<RescueNotice> notice_;
+  std::shared_ptr<const RescueNotice> notice_;
   std::jthread watcher_;
 };
 

@@ -23,6 +23,10 @@ class RescueNotice {
 
   // It gets a folder for each server that has rescued its files.
   const std::filesystem::path& place() const { return place_; }
+  // Likewise for hard links to their files, from the time of the copy on. It may be a backup, so
+  // these count as rescued only once the files have no other names.
+  std::filesystem::path links() const { return place_.string() + ".links"; }
+  bool WasCopied() const { return file_.HasBeenRead(); }
   bool WasCopiedAndDeleted() const { return file_.IsDeleted() && file_.MayHaveBeenRead(); }
 
  private:

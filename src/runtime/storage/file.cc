@@ -92,10 +92,15 @@ void File::RequireNotDeleted() const {
 }
 
 bool File::MayHaveBeenRead() const {
-  struct stat status {};
   struct statvfs system {};
-  if (fstat(descriptor_, &status) != 0 || fstatvfs(descriptor_, &system) != 0) Fail("inspect");
-  return status.st_atim.tv_sec != 0 || (system.f_flag & ST_NOATIME) != 0;
+  if (fstatvfs(descriptor_, &system) != 0) Fail("inspect");
+  return HasBeenRead() || (system.f_flag & ST_NOATIME) != 0;
+}
+
+bool File::HasBeenRead() const {
+  struct stat status {};
+  if (fstat(descriptor_, &status) != 0) Fail("inspect");
+  return status.st_atim.tv_sec != 0;
 }
 
 void File::ForgetReads() const {

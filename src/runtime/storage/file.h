@@ -30,6 +30,8 @@ class File {
   // Whether anything has read it since ForgetReads, but with O_NOATIME. Always true on a file
   // system that keeps no times of access.
   bool MayHaveBeenRead() const;
+  // Likewise, but false on such a file system.
+  bool HasBeenRead() const;
   void ForgetReads() const;
   // Also if it has been deleted.
   void CopyTo(const std::filesystem::path& path) const;

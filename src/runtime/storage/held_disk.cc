@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <thread>
 
 #include "core/base/time.h"
@@ -15,6 +16,8 @@ namespace fs = std::filesystem;
 
 // If the job file outlasts a replica's files by this long, only that replica has lost its disk.
 constexpr Duration kLongestDeletion = 10s;
+// A segment may be dropped just as it is to be linked, so a failure need not last.
+constexpr int kMostFailedLinks = 20;
 
 }  // namespace
 
@@ -40,15 +43,24 @@ void HeldDisk::Guard(const Work& work) {
 void HeldDisk::Append(Version version, const Payload& record) {
   Guard([&] {
     disk_.Append(version, record);
-    HoldSegments();
+    FinishAppend();
   });
 }
 
 void HeldDisk::AppendAhead(Version version, const Payload& record) {
   Guard([&] {
     disk_.AppendAhead(version, record);
-    HoldSegments();
+    FinishAppend();
   });
+}
+
+void HeldDisk::FinishAppend() {
+  HoldSegments();
+  LinkIfDue();
+  const std::scoped_lock lock(mutex_);
+  // The log itself notices only the loss of a file's last name.
+  if (links_ && IsDeleted(files_.at(Log::SegmentName(held_segments_.end - 1))))
+    throw Error("this replica's log has been deleted, or moved to another file system");
 }
 
 void HeldDisk::FreeSpares() {
@@ -102,6 +114,7 @@ void HeldDisk::HoldSegments() {
   for (uint64_t number = held_segments_.first; number < std::min(kept.first, held_segments_.end);
        ++number) {
     files_.erase(Log::SegmentName(number));
+    if (links_) ChangeLinks([&] { links_->Remove(Log::SegmentName(number)); });
   }
   held_segments_ = kept;
 }
@@ -111,6 +124,7 @@ void HeldDisk::Hold(const std::string& name) {
   const std::scoped_lock lock(mutex_);
   has_given_up_ = has_given_up_ || files_.size() >= most_files_;
   if (has_given_up_) {
+    if (links_are_due_) DiscardLinks();
     files_.erase(kProof);
     return files_.clear();
   }
@@ -118,17 +132,68 @@ void HeldDisk::Hold(const std::string& name) {
   opened.try_emplace(name, disk_.path() / name, O_RDONLY);
   files_.erase(name);
   files_.merge(opened);
+  if (links_) ChangeLinks([&] { links_->Add(disk_.path() / name); });
+}
+
+void HeldDisk::PlanLinks(fs::path folder, std::function<bool()> is_due) {
+  const std::scoped_lock lock(mutex_);
+  links_folder_ = std::move(folder);
+  links_are_due_ = std::move(is_due);
+}
+
+void HeldDisk::LinkIfDue() {
+  const std::scoped_lock lock(mutex_);
+  if (links_ || has_ended_ || failed_links_ >= kMostFailedLinks || !files_.contains(kProof)) return;
+  if (!links_are_due_ || !links_are_due_()) return;
+  const auto names = std::views::keys(files_);
+  ChangeLinks([&] {
+    links_.emplace(disk_.path(), std::vector<std::string>(names.begin(), names.end()),
+                   links_folder_);
+  });
+}
+
+// The job does not depend on the links, so it goes on without.
+void HeldDisk::ChangeLinks(const std::function<void()>& change) {
+  try {
+    change();
+  } catch (const std::exception& failure) {
+    if (++failed_links_ == kMostFailedLinks)
+      spdlog::info("this replica's files get no names beside the job's folder: {}", failure.what());
+    DiscardLinks();
+  }
+}
+
+// Links that lack a file must not be taken for all that the replica holds.
+void HeldDisk::DiscardLinks() {
+  links_.reset();
+  LinkedFiles::Discard(links_folder_);
+}
+
+// Whether it has lost its name in the replica's folder.
+bool HeldDisk::IsDeleted(const File& file) const {
+  std::error_code unlinked;
+  return has_ended_ || file.IsDeleted() ||
+         (links_ && hard_link_count(links_folder_ / file.path().filename(), unlinked) == 1);
 }
 
 bool HeldDisk::HasLostAFile() {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::any_of(files_, [](const auto& file) { return file.second.IsDeleted(); });
+  return std::ranges::any_of(files_, [this](const auto& file) { return IsDeleted(file.second); });
 }
 
 bool HeldDisk::HoldsOnlyDeletedFiles() {
   const std::scoped_lock lock(mutex_);
   return files_.contains(kProof) &&
-         std::ranges::all_of(files_, [](const auto& file) { return file.second.IsDeleted(); });
+         std::ranges::all_of(files_, [this](const auto& file) { return IsDeleted(file.second); });
+}
+
+bool HeldDisk::EndInLinks(const fs::path& folder) {
+  has_ended_ = true;
+  const std::scoped_lock lock(mutex_);
+  if (!links_) return false;
+  links_.reset();
+  Rename(links_folder_, folder);
+  return true;
 }
 
 void HeldDisk::EndInCopy(const fs::path& folder) {

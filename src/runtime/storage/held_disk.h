@@ -5,9 +5,11 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "runtime/storage/folder_disk.h"
+#include "runtime/storage/linked_files.h"
 
 namespace paceline {
 
@@ -27,7 +29,13 @@ class HeldDisk final : public Disk {
   void StopWaiting() { stopped_ = true; }
   // Whether it holds all of the replica's files, and all of them have been deleted.
   bool HoldsOnlyDeletedFiles();
-  // Copies them. No later write succeeds, so the copy has all that is ever acknowledged.
+  // Call it before the first write. From the time that `is_due`, the files also have names in
+  // `folder`, if that can be done. Every write asks, and so does LinkIfDue.
+  void PlanLinks(std::filesystem::path folder, std::function<bool()> is_due);
+  void LinkIfDue();
+  // Each gives `folder` the files. No later write succeeds, so it has all that is ever
+  // acknowledged. The first renames the links' folder, and is false if there is none.
+  bool EndInLinks(const std::filesystem::path& folder);
   void EndInCopy(const std::filesystem::path& folder);
 
   void Append(Version version, const Payload& record) override;
@@ -45,6 +53,11 @@ class HeldDisk final : public Disk {
   void Guard(const Work& work);
   void HoldSegments();
   void Hold(const std::string& name);
+  void FinishAppend();
+  // These three need the lock.
+  void ChangeLinks(const std::function<void()>& change);
+  void DiscardLinks();
+  bool IsDeleted(const File& file) const;
   bool HasLostAFile();
   void AwaitRescue();
 
@@ -57,6 +70,10 @@ class HeldDisk final : public Disk {
   std::mutex mutex_;  // For the rest.
   bool has_given_up_ = false;
   std::map<std::string, File> files_;
+  std::filesystem::path links_folder_;
+  std::function<bool()> links_are_due_;
+  int failed_links_ = 0;
+  std::optional<LinkedFiles> links_;
 };
 
 }  // namespace paceline

@@ -1,6 +1,6 @@
 """`mv` to another file system copies a running job's folder, and then deletes it. If the old
-processes are then killed, the copy may lack acknowledged steps, but `up` started it without a word.
-The control stops the job first, and then needs no `--force`.
+processes are killed before they have seen the copy, it may lack acknowledged steps, and `up` must
+say so. The control stops the job first, and then needs no `--force`.
 
 Promise: docs/cli.md (A local cluster): only `down --force` gives such steps up
 """
@@ -42,11 +42,14 @@ def main(folder):
         cli("down --job job")
         pids = old = []
     tell_nodes(signal.SIGSTOP)  # So that no file is torn in the copy.
-    subprocess.run(["cp", "-a", "job", "moved"], check=True)
+    subprocess.run(["cp", "-a", "job/data", "early"], check=True)
     tell_nodes(signal.SIGCONT)
     if not verdict.CONTROL:
         push()
     tell_nodes(signal.SIGSTOP)
+    subprocess.run(["cp", "-a", "job", "moved"], check=True)
+    shutil.rmtree("moved/data")
+    os.rename("early", "moved/data")  # As if `mv` had copied that first.
     shutil.rmtree("job")
     tell_nodes(signal.SIGKILL)
     psutil.wait_procs(old, timeout=120)
