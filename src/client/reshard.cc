@@ -55,6 +55,22 @@ uint32_t ShardsIn(const pb::Status& status) {
   return status.replicas().empty() ? 0 : status.replicas().rbegin()->shard() + 1;
 }
 
+void RequireItsServers(const Job& job, const pb::Status& status) {
+  const std::string advice =
+      fmt::format("{} is from before the job's last reshard: use the folder that was given to that",
+                  job.file.string());
+  if (job.layout < status.layout() || job.ShardCount() != ShardsIn(status))
+    throw InvalidArgument(advice);
+  for (const pb::Status::Replica& replica : status.replicas()) {
+    const pb::Node& node = replica.node();
+    const auto listed = std::ranges::find(job.servers, node.name(), &NodeSpec::name);
+    if (listed != job.servers.end() && listed->address == node.address()) continue;
+    throw InvalidArgument(fmt::format(
+        "{} at {} holds shard {}, and {} lacks it. Use the job's latest folder, or add that entry",
+        node.name(), node.address(), replica.shard(), job.file.string()));
+  }
+}
+
 // Each layout's servers divide a host's memory among themselves, and let tables have half of it.
 void RequireRoomForBothLayouts(const Job& job, const pb::Status& status) {
   if (job.resources.memory_bytes > 0) return;
@@ -105,14 +121,15 @@ void MoveToNextServers(Operator& connection, const Job& job, Timeout timeout,
   try {
     begun = connection.Run(command, timeout).version();
   } catch (const InvalidArgument&) {
-    if (AwaitCommittingJob(connection, timeout).layout() == next.layout) return;
-    throw;
+    const pb::Status status = AwaitCommittingJob(connection, timeout);
+    if (status.layout() != next.layout) throw;
+    return RequireItsServers(next, status);
   }
   std::string progress;
   for (Deadline deadline = DeadlineAfter(timeout);;) {
     const pb::Status status = connection.FetchStatus(timeout);
     if (status.can_commit() && status.version() >= begun) {
-      if (status.layout() >= next.layout) return;
+      if (status.layout() >= next.layout) return RequireItsServers(next, status);
       if (!status.has_resharding()) {
         throw Error(fmt::format("the job keeps its {} shards, and has given the reshard up: {}",
                                 ShardsIn(status), status.reshard_failure()));

@@ -12,6 +12,9 @@ namespace paceline {
 // Of an active coordinator that can commit.
 pb::Status AwaitCommittingJob(Operator& connection, Timeout timeout);
 uint32_t ShardsIn(const pb::Status& status);
+// Each copy of a job's folder numbers its plans by itself, so only the servers tell them apart.
+// Throws InvalidArgument unless the file's servers include all that hold the job.
+void RequireItsServers(const Job& job, const pb::Status& status);
 // Throws InvalidArgument if the hosts that have both old and new servers lack the memory for both.
 void RequireRoomForBothLayouts(const Job& job, const pb::Status& status);
 

@@ -1,6 +1,7 @@
 """`paceline reshard` on real processes: what it carries, what it refuses, and what it survives."""
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -19,6 +20,7 @@ import paceline
 PROGRAM = Path(sys.executable).with_name("paceline")
 KEYS = np.arange(3000)
 DAY = paceline.Pass("day", 40, batch=1, fingerprint=paceline.fingerprint(KEYS))
+SPARE = '[[server]]\nname = "x"\naddress = "{}:7100"\ndata_dir = "{}/x"\nspare = true\n'
 
 
 def eventually(done):
@@ -322,48 +324,129 @@ def test_shards_that_would_be_too_full_are_refused_before_any_copy(patient):
     assert shards(cluster.job) == 4
 
 
-def test_a_job_on_hosts_moves_to_others(tmp_path):
-    net = f"127.{os.getpid() % 250 + 1}.{os.getpid() // 250 % 250}"
-    own = Cluster(tmp_path / "own")
-    (tmp_path / "old").write_text(f"{net}.1\n")
-    (tmp_path / "new").write_text(f"{net}.1\n{net}.2\n")
-    options = ["--shards", 1, "--replicas", 1, "--data-dir", tmp_path / "data"]
-    patience = [f"--set={name}_timeout=600" for name in ("silent", "stuck", "idle")]
-    own.run("init", "--hosts", tmp_path / "old", *options, *patience)
-    own.run("credentials", tmp_path / "workers")
-    hosts = []
+def test_the_present_number_cannot_be_prepared(patient):
+    job = patient(shards=1, replicas=1).job
+    paceline.reshard(2, job, prepare=True)
+    with pytest.raises(paceline.Error, match="nothing to prepare"):
+        paceline.reshard(1, job, prepare=True)
+    assert is_running(pid_of(job, "shard1-a.1"))
 
-    def start(host):
-        hosts.append(
-            subprocess.Popen([PROGRAM, "host", "--job", tmp_path / "host", "--name", host])
-        )
 
-    def hand_out():
-        own.run("credentials", tmp_path / "host", "--host")
+def test_down_judges_the_new_servers_after_a_move_without_its_command(patient):
+    cluster = patient(shards=1, replicas=1, durability="memory")
+    cluster.run("reshard", 2, "--prepare")
+    prepared = (cluster.job / "job.toml").read_text()
+    with counting(cluster.job, workers=1), paceline.observe(cluster.job).snapshot():
+        cluster.run("reshard", 2, "--timeout", 10)  # The snapshot keeps the old server.
+    (cluster.job / "job.toml").write_text(prepared)
+    assert "Its data is kept" in cluster.run("down")
 
-    try:
-        hand_out()
-        start(f"{net}.1")
-        own.run("found", "--timeout", 120)
-        with counting(tmp_path / "workers") as go_on:
-            with pytest.raises(paceline.Error, match="--prepare --hosts FILE"):
-                paceline.reshard(2, own.job)
-            paceline.reshard(2, own.job, prepare=True, hosts=tmp_path / "new")
-            with pytest.raises(paceline.Unavailable, match=r"nothing has moved.*new job file"):
-                paceline.reshard(2, own.job, timeout=2)
-            hand_out()
-            start(f"{net}.2")
-            assert paceline.reshard(2, own.job, timeout=120)["shards"] == 2
-            hand_out()
-            go_on()
-            hosts[0].terminate()
-            hosts[0].wait()
-            start(f"{net}.1")
-        assert {node["address"].split(":")[0] for node in replicas(own.job)} == {
-            f"{net}.1",
-            f"{net}.2",
-        }
-    finally:
-        for host in hosts:
+
+def test_what_was_set_aside_outlasts_its_server(patient):
+    job = patient(shards=1, replicas=1).job
+    (aside := job / "data/shard0-a/set-aside-7").mkdir()
+    paceline.reshard(2, job, timeout=120)
+    assert list(aside.parent.iterdir()) == [aside]
+
+
+class Hosts:
+    """A job of one shard on one host, with a second host at hand."""
+
+    def __init__(self, folder):
+        net = f"127.{os.getpid() % 250 + 1}.{os.getpid() // 250 % 250}"
+        self.folder, self.names, self.running = folder, [f"{net}.1", f"{net}.2"], []
+        self.own = Cluster(folder / "own")
+        options = ["--shards", 1, "--replicas", 1, "--data-dir", folder / "data"]
+        patience = [f"--set={name}_timeout=600" for name in ("silent", "stuck", "idle")]
+        self.own.run("init", "--hosts", self.list(0), *options, *patience)
+        self.own.run("credentials", folder / "workers")
+
+    def list(self, *indices):
+        (self.folder / "list").write_text("".join(f"{self.names[i]}\n" for i in indices))
+        return self.folder / "list"
+
+    def edit(self, old, new):
+        file = self.own.job / "job.toml"
+        assert old in file.read_text()
+        file.write_text(file.read_text().replace(old, new))
+
+    def hand_out(self):
+        self.own.run("credentials", self.folder / "host", "--host")
+
+    def start(self, index):
+        command = [PROGRAM, "host", "--job", self.folder / "host", "--name", self.names[index]]
+        self.running.append(subprocess.Popen(command))
+
+    def found(self):
+        self.hand_out()
+        self.start(0)
+        self.own.run("found", "--timeout", 120)
+
+    def stop(self, count=None):
+        for host in self.running[:count]:
             host.terminate()
             host.wait()
+
+
+@pytest.fixture
+def hosts(tmp_path):
+    hosts = Hosts(tmp_path)
+    yield hosts
+    hosts.stop()
+
+
+def test_a_job_on_hosts_moves_to_others(hosts):
+    job = hosts.own.job
+    hosts.found()
+    with counting(hosts.folder / "workers") as go_on:
+        with pytest.raises(paceline.Error, match="--prepare --hosts FILE"):
+            paceline.reshard(2, job)
+        paceline.reshard(2, job, prepare=True, hosts=hosts.list(0, 1))
+        with pytest.raises(paceline.Unavailable, match=r"nothing has moved.*new job file"):
+            paceline.reshard(2, job, timeout=2)
+        hosts.hand_out()
+        hosts.start(1)
+        assert paceline.reshard(2, job, timeout=120)["shards"] == 2
+        hosts.hand_out()
+        go_on()
+        hosts.stop(1)
+        hosts.start(0)
+    assert {node["address"].split(":")[0] for node in replicas(job)} == set(hosts.names)
+
+
+def test_a_copy_of_the_folder_does_not_take_the_move_for_its_own_plan(hosts):
+    job, copies = hosts.own.job, {hosts.folder / "three": 3, hosts.folder / "elsewhere": 2}
+    hosts.found()
+    for copy, count in copies.items():
+        shutil.copytree(job, copy)
+        paceline.reshard(count, copy, prepare=True, hosts=hosts.list(1))
+    paceline.reshard(2, job, prepare=True, hosts=hosts.list(0))
+    hosts.hand_out()
+    paceline.reshard(2, job, timeout=120)
+    for copy, cause in zip(copies, ("from before the job's last", "holds shard 0"), strict=True):
+        before = (copy / "job.toml").read_text()
+        with pytest.raises(paceline.Error, match=cause):
+            paceline.reshard(2, copy)
+        assert (copy / "job.toml").read_text() == before
+
+
+def test_no_folder_that_is_to_be_deleted_holds_another(hosts):
+    job, old = hosts.own.job, hosts.folder / "data/shard0-a"
+    hosts.edit(f'"{old}"', f'"{old}/"')
+    hosts.found()
+    paceline.reshard(2, job, prepare=True, hosts=hosts.list(0))
+    hosts.edit(f'"{old}.1"', f'"{old}/shard0-a.1"')
+    with pytest.raises(paceline.Error, match=r"shard0-a\.1 is in .* would be deleted with it"):
+        paceline.reshard(2, job)
+
+
+def test_a_host_that_a_reshard_will_use_is_not_called_drained(hosts, capfd):
+    hosts.edit("[[server]]", SPARE.format(hosts.names[1], hosts.folder) + "[[server]]")
+    hosts.own.run("certs")
+    hosts.hand_out()
+    hosts.start(1)
+    hosts.found()
+    paceline.reshard(2, hosts.own.job, prepare=True, hosts=hosts.list(1))
+    with pytest.raises(subprocess.CalledProcessError):
+        hosts.own.run("drain", hosts.names[1])
+    assert f"a reshard will put shard0-a.1 on {hosts.names[1]}" in capfd.readouterr().err

@@ -4,6 +4,7 @@
 #include "admin/cli/action.h"
 #include "admin/cli/output.h"
 #include "admin/status/maintenance.h"
+#include "core/base/host_name.h"
 
 namespace paceline {
 namespace {
@@ -50,6 +51,22 @@ void SayWhatStays(const std::string& place, const std::vector<std::string>& stay
       fmt::join(others, ", "), place);
 }
 
+// Those of a reshard that is prepared or under way.
+std::vector<std::string> NextReplicasAt(const std::string& place, const Job& job,
+                                        const pb::Status& status) {
+  pb::Layout next = status.resharding().layout();
+  if (!status.has_resharding() &&
+      job.next_layout > std::max(status.layout(), status.abandoned_layout()))
+    next = job.Next().LayoutProto();
+  std::vector<std::string> names;
+  for (const pb::Layout::Shard& shard : next.shards()) {
+    for (const pb::Node& node : shard.replicas()) {
+      if (place == node.zone() || place == HostOf(node.address())) names.push_back(node.name());
+    }
+  }
+  return names;
+}
+
 int Move(const MoveOptions& options, bool one_replica) {
   Reporter reporter(options.job);
   const Report report = reporter.Take();
@@ -73,6 +90,17 @@ int Move(const MoveOptions& options, bool one_replica) {
            if (!options.json) fmt::print("{} has given up its slot\n", name);
          });
   const pb::Status after = reporter.connection().FetchStatus(FromSeconds(options.timeout));
+  // A server that a reshard has left behind looks as if it had given up its slot.
+  if (after.layout() != report.status.layout()) {
+    throw InvalidArgument(fmt::format(
+        "a reshard has given the job other servers meanwhile, which may be on {}. Ask again",
+        options.place));
+  }
+  if (const auto next = NextReplicasAt(options.place, reporter.job(), after); !next.empty()) {
+    throw InvalidArgument(
+        fmt::format("a reshard will put {} on {}. Finish or abandon that, and drain it again",
+                    next.front(), options.place));
+  }
   if (!options.to.empty() && FindAssigned(after, options.to) == nullptr) {
     throw InvalidArgument(
         fmt::format("the slot of {} has gone to another spare than {}", options.place, options.to));

@@ -41,6 +41,12 @@ class Reshard {
     FollowJob();
     const uint32_t before = ShardsIn(status_);
     if (options_.shards == before) {
+      if (options_.prepare) {
+        throw InvalidArgument(fmt::format(
+            "the job has {0} shards, so there is nothing to prepare. `paceline drain` moves "
+            "replicas to other hosts, and `paceline reshard {0}` abandons a reshard",
+            before));
+      }
       Abandon();
     } else {
       Prepare();
@@ -69,19 +75,18 @@ class Reshard {
     status_ = AwaitCommittingJob(connection_, timeout());
     Edit([&] {
       const bool has_moved = job_.next_layout == status_.layout();
+      RequireItsServers(job_.next_layout != 0 && has_moved ? job_.Next() : job_, status_);
       if (job_.next_layout == 0 || (!has_moved && job_.next_layout > status_.abandoned_layout()))
         return;
-      if (job_.IsLocal()) Cluster().MarkAsRetired(has_moved ? job_.servers : job_.next_servers);
+      const std::vector<ServerSpec>& leaving = has_moved ? job_.servers : job_.next_servers;
+      RequireOwnFolders(job_, leaving);
+      if (job_.IsLocal()) Cluster().MarkAsRetired(leaving);
       if (has_moved) job_ = job_.Next();
       job_.next_layout = 0;
       job_.next_servers.clear();
       SaveJob(job_);
       has_dropped_servers_ = true;
     });
-    if (job_.layout >= status_.layout()) return;
-    throw InvalidArgument(fmt::format(
-        "{} is from before the job's last reshard: use the folder that was given to that",
-        job_.file.string()));
   }
 
   void Abandon() {
@@ -102,6 +107,7 @@ class Reshard {
     }
     if (job_.IsLocal()) Edit([&] { Cluster().RemoveRetired(/*running_too=*/true); });
     Edit([&] { job_.next_layout == 0 ? AddServers() : RequireSameServers(); });
+    RequireSeparateFolders();
     if (job_.IsLocal()) Cluster().StartNextServers();
   }
 
@@ -113,7 +119,18 @@ class Reshard {
         job_.Next().ShardCount(), ShardsIn(status_)));
   }
 
+  void RequireSeparateFolders() const {
+    RequireOwnFolders(job_, job_.servers);
+    RequireOwnFolders(job_, job_.next_servers);
+  }
+
   void AddServers() {
+    if (status_.has_resharding()) {
+      throw InvalidArgument(fmt::format(
+          "the job is moving to {} shards, which another copy of its folder has prepared. Use that "
+          "one, or abandon the move with `paceline reshard {}`",
+          status_.resharding().layout().shards_size(), ShardsIn(status_)));
+    }
     if (!job_.IsLocal() && (options_.hosts.empty() || !options_.prepare)) {
       throw InvalidArgument(fmt::format(
           "the new shards need servers of their own, on the same hosts or on others. List those as "
@@ -125,6 +142,7 @@ class Reshard {
                    : PlaceNextServers(ParseHosts(ReadFile(options_.hosts)), options_.shards,
                                       {status_.retired().begin(), status_.retired().end()}, job_);
     CheckJob(job_);
+    RequireSeparateFolders();
     RequireRoomForBothLayouts(job_, status_);
     if (!job_.IsLocal() && job_.credentials.tls && !NodesAreCertifiedElsewhere(job_))
       CertifyNodes(job_);
@@ -153,8 +171,9 @@ class Reshard {
       PrintJson({{"shards", ShardsIn(status_)}, {"prepared", options_.shards}});
       return 0;
     }
-    fmt::print("{} lists {} new servers. Nothing has moved yet.\n", job_.file.string(),
-               job_.next_servers.size());
+    fmt::print("{} lists {} new servers, with folders such as {}. Nothing has moved yet.\n",
+               job_.file.string(), job_.next_servers.size(),
+               job_.next_servers.front().data_dir.string());
     if (!job_.IsLocal()) {
       if (NodesAreCertifiedElsewhere(job_))
         fmt::print("The nodes' certificate must name their hosts.\n");

@@ -20,7 +20,9 @@ std::optional<pb::CommitRecord> ReadRecord(const Job& job) {
       if (!record.ParseFromString(etcd.Read(RecordKeyOf(job.credentials.job_id))) ||
           record.version() == 0)
         break;
-      return record;
+      if (record.slot_map_hash() == 0) return record;
+      const std::string slot_map = etcd.Read(SlotMapKeyOf(job.credentials.job_id));
+      if (AddSlotMap(slot_map, record)) return record;
     } catch (const Unavailable&) {
       // The next member may answer.
     }

@@ -57,11 +57,8 @@ std::string EtcdRecord::WithSlotMap(std::string stored) {
   pb::CommitRecord record;
   if (!record.ParseFromString(stored) || record.slot_map_hash() == 0) return stored;
   if (HashOfSlotMap(slot_map_) != record.slot_map_hash()) slot_map_ = etcd_.Read(slot_map_key_);
-  if (HashOfSlotMap(slot_map_) != record.slot_map_hash() ||
-      !record.mutable_slot_map()->ParseFromString(slot_map_)) {
+  if (!AddSlotMap(slot_map_, record))
     throw Unavailable("etcd's key " + slot_map_key_ + " does not match the commit record");
-  }
-  record.clear_slot_map_hash();
   return record.SerializeAsString();
 }
 

@@ -5,10 +5,12 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <set>
 #include <tuple>
 
 #include "core/base/host_name.h"
+#include "runtime/config/files.h"
 #include "runtime/config/naming.h"
 #include "runtime/net/address.h"
 
@@ -231,6 +233,29 @@ void PlaceNextServers(const std::vector<HostSpec>& hosts, uint32_t shards,
   }
   job.next_servers = PlaceServers(sites, layout, job.next_layout);
   PlaceSpareServers(spare_sites, sites, layout, job.next_layout, job.next_servers);
+}
+
+void RequireOwnFolders(const Job& job, const std::vector<ServerSpec>& leaving) {
+  std::multimap<std::string, NodeSpec, std::less<>> staying;  // By host.
+  const auto add = [&](const NodeSpec& node) {
+    if (std::ranges::count(leaving, node.name, &NodeSpec::name) == 0)
+      staying.emplace(HostOf(node.address), node);
+  };
+  std::ranges::for_each(job.etcd_members, add);
+  std::ranges::for_each(job.ServersOfBothLayouts(), add);
+  for (const ServerSpec& server : leaving) {
+    const auto require_outside = [&](const std::filesystem::path& path, const std::string& what) {
+      if (RelativeIfBelow(path, server.data_dir).is_absolute()) return;
+      throw InvalidArgument(fmt::format(
+          "{} is in {}, the folder of {}, and would be deleted with it after a reshard. Move one "
+          "of them, and change its `data_dir` in the job file",
+          what, server.data_dir.string(), server.name));
+    };
+    require_outside(job.file, "the job file");
+    const auto [first, last] = staying.equal_range(HostOf(server.address));
+    for (const auto& [host, node] : std::ranges::subrange(first, last))
+      require_outside(node.data_dir, "the data of " + node.name);
+  }
 }
 
 Layout LayoutLike(const Job& job, uint32_t shards) {

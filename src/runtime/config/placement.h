@@ -41,6 +41,9 @@ void PlaceNodes(const std::vector<HostSpec>& hosts, const Layout& layout, Job& j
 // stays a spare machine, unless one of those is `retired`.
 void PlaceNextServers(const std::vector<HostSpec>& hosts, uint32_t shards,
                       const std::set<std::string>& retired, Job& job);
+// Either the old servers' folders or the new ones' are deleted in the end. Throws InvalidArgument
+// if one of `leaving` holds a folder or a file that the job needs without them.
+void RequireOwnFolders(const Job& job, const std::vector<ServerSpec>& leaving);
 // Its number of replicas and of spares, and where its ports and folders are.
 Layout LayoutLike(const Job& job, uint32_t shards);
 // Every address in the job file.
