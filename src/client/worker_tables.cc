@@ -301,16 +301,17 @@ void Worker::erase(const Table& table, std::span<const uint64_t> keys, Timeout t
   State& worker = *state_;
   const Deadline deadline = DeadlineAfter(timeout);
   worker.With([](Membership&) {});
-  // For a number that no reshard changes, since its slices tell the repeat of a call from another.
   std::vector<Payload> slices =
-      SplitErasure(SpecOf(worker.driver, table), keys, worker.driver.config().shards);
+      SplitErasure(SpecOf(worker.driver, table), keys, worker.driver.shards());
   if (keys.empty()) return;
   worker.AwaitPushes(deadline);
   const absl::Cleanup outdate = [&] { worker.epoch.Raise(); };
   pb::Command command;
   command.set_author(worker.driver.config().worker_name);
   command.mutable_assign();
-  worker.driver.Run("to erase ids", std::move(command), deadline, std::move(slices));
+  // No call counts as the repeat of one that timed out, since the rows may have come back since.
+  worker.driver.Run("to erase ids", std::move(command), deadline, std::move(slices),
+                    /*fingerprint=*/RandomId() | 1);
 }
 
 Assigned Worker::assign_if(const std::vector<Update>& updates, const Condition& condition,

@@ -1,6 +1,9 @@
 """Erased ids go from the table, and from all that is made of it afterwards."""
 
+import os
+import signal
 import subprocess
+import time
 
 import numpy as np
 import pytest
@@ -68,3 +71,28 @@ def test_the_command_erases_all_of_a_file_or_none_and_a_failover_keeps_that(up, 
     assert "Erased 3 ids" in cluster.run("table", "erase", "ids", 2, "--from", file)
     cluster.kill_primary()
     assert_array_equal(cluster.observe("ids", [-1, 1, 2, 3])[:, 0], [0, 0, 0, 1])
+
+
+@pytest.mark.parametrize("way_back", ["rollback", "assignment"])
+def test_the_repeat_of_an_erasure_that_timed_out_erases_again(up, tmp_path, way_back):
+    cluster = up(shards=1, replicas=1, spares=0, patient=True)
+    (replica,) = (node["pid"] for node in cluster.status()["nodes"] if node["role"] == "replica")
+    with cluster.connect("worker") as worker, cluster.connect("other") as other:
+        for each in worker, other:
+            each.sparse("ids", 3)
+        worker.assign({"ids": ([1, 2], np.ones((2, 3)))})
+        paceline.checkpoint(tmp_path / "saved", cluster.job)
+        os.kill(replica, signal.SIGSTOP)
+        with pytest.raises(paceline.Unavailable):
+            worker.erase("ids", [1], timeout=0.5)
+        os.kill(replica, signal.SIGCONT)
+        deadline = time.monotonic() + 60
+        while cluster.observe("ids", [1]).any():
+            assert time.monotonic() < deadline
+        if way_back == "rollback":
+            paceline.restore(tmp_path / "saved", cluster.job, replace=True)
+        else:
+            other.assign({"ids": ([1], np.ones((1, 3)))})
+        assert cluster.observe("ids", [1]).all()
+        worker.erase("ids", [1])
+    assert_array_equal(cluster.observe("ids", [1, 2])[:, 0], [0, 1])
