@@ -70,7 +70,7 @@ A shard or table that cannot tell comes whole, and only that is compared.
 
 - An export now names its job and history. A version alone could be another job's.
 - A replica may name keys that came and went between two exports. To keep `NAME.removed` exact, the command then reads the earlier files' keys, which is the one part that still costs it what is stored.
-- The earlier files' values are no longer read, so damage in them shows only when they are loaded.
+- The earlier files' values are no longer read, so damage in them showed only when they were loaded. They are [read again](bugs/increment_is_written_on_a_damaged_base.md) now.
 
 One shard of narrow rows, 1% of them changed, by `benchmarks/increments.py`. We did not run 335 million.
 

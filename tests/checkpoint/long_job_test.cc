@@ -83,7 +83,7 @@ TEST_F(LongJob, ForgottenCursorsAndPassesSurviveARestartAndARestoreOnOtherShards
   cluster().Up();
 
   const Checkpoint saved = TakeCheckpoint(AccessTo(job()), scratch() / "saved");
-  EXPECT_EQ(ExportCheckpoint(saved, scratch() / "model.safetensors").weights, 0);
+  EXPECT_EQ(ExportCheckpoint({}, saved, scratch() / "model.safetensors").weights, 0);
   const LocalCluster other = StartOther("other", Forgetful(3));
   Pod(other.path(), 0).close();
   RestoreCheckpoint(saved, AccessTo(other.path()));

@@ -17,8 +17,13 @@ TEST_F(Promotion, GatesAFollowerAndTakesTheOperatorsCredentials) {
   const uint64_t version = load_export({file}).version();
   worker.begin().push({{steps, {}, one}}).wait();
 
-  EXPECT_THAT([&] { Operator(job(), Role::kWorker).Run(PromoteCommand(file, {}), kPatient); },
-              Fails<InvalidArgument>("a worker's credentials"));
+  EXPECT_THAT(
+      [&] {
+        Promote(file, {}, [&](const pb::Command& command) {
+          Operator(job(), Role::kWorker).Run(command, kPatient);
+        });
+      },
+      Fails<InvalidArgument>("a worker's credentials"));
   EXPECT_THAT([&] { follow(job(), {.promoted = true}); },
               Fails<InvalidArgument>("nothing has been promoted"));
   EXPECT_EQ(promote(job(), file, {.version = version}), version);

@@ -76,6 +76,20 @@ def test_an_increment_has_the_rows_written_and_just_the_keys_that_are_gone(up, t
         assert chain.add() == ([], [], 1)
 
 
+def test_an_increment_is_not_written_on_a_damaged_base(up, tmp_path):
+    cluster, base = up(shards=1, replicas=1, spares=0, patient=True), tmp_path / "base"
+    with cluster.connect("worker") as worker:
+        worker.sparse("ads", DIM)
+        push(worker, np.arange(ROWS))
+        paceline.export(base, cluster.job)
+        push(worker, [5])
+    row = cluster.observe("ads", [9]).tobytes()
+    base.write_bytes(base.read_bytes().replace(row, bytes(len(row))))
+    with pytest.raises(ValueError, match="is damaged"):
+        paceline.export(tmp_path / "increment", cluster.job, since=base)
+    assert not (tmp_path / "increment").exists()
+
+
 def test_an_increment_on_another_jobs_export_is_found_by_comparing(up, tmp_path):
     cluster = up(shards=1, replicas=1, spares=0, patient=True)
     with paceline.local_cluster(1, replicas=1, spares=0) as other, paceline.connect(other) as twin:

@@ -3,7 +3,10 @@
 import os
 import shutil
 import subprocess
+import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from urllib.request import urlopen
 
 import numpy as np
@@ -193,6 +196,95 @@ def test_an_export_from_files_does_not_replace_the_promoted_one(team, capfd):
     assert "or remove that file" in capfd.readouterr().err
     export("new", "saved")
     assert steps_in(paceline.load_export(team.folder / "monday")) == 1
+
+
+def test_an_export_that_names_no_job_replaces_no_file(team, capfd, monkeypatch):
+    team.release("monday")
+    team.train()
+    team.export("tuesday")
+    monkeypatch.chdir(team.folder)
+    monkeypatch.delenv("PACELINE_JOB", raising=False)
+    program = os.path.join(os.path.dirname(sys.executable), "paceline")
+    assert subprocess.call([program, "export", "monday", "--from", "tuesday"]) != 0
+    assert "only its job knows whether it is promoted" in capfd.readouterr().err
+    assert steps_in(team.follow().latest()) == 1
+
+
+def test_a_promotion_outlasts_the_folder_that_it_was_made_from(team, monkeypatch):
+    team.train()
+    team.export("monday")
+    (build := team.folder / "build").mkdir()
+    monkeypatch.chdir(build)
+    paceline.promote("../monday", team.job)
+    monkeypatch.chdir("/")
+    build.rmdir()
+    assert steps_in(team.follow().latest()) == 1
+
+
+@contextmanager
+def held_at(bucket, is_place, action):
+    """Runs the action up to the first such request, and the rest of it after the block."""
+    has_come, may_go_on = threading.Event(), threading.Event()
+
+    def hold(method, path):
+        if is_place(method, path) and not has_come.is_set():
+            has_come.set()
+            may_go_on.wait(60)
+
+    bucket.relay.fault = hold
+    with ThreadPoolExecutor(1) as pool:
+        outcome = pool.submit(action)
+        try:
+            assert has_come.wait(60)
+            yield outcome
+        finally:
+            may_go_on.set()
+
+
+def test_a_promotion_during_an_export_keeps_its_file(team, bucket):
+    team.train()
+    team.export("model")
+    team.train()
+    paceline.checkpoint(bucket / "source", team.job)
+    arguments = "export", team.folder / "model", "--from", bucket / "source"
+
+    def is_writing(method, path):
+        return (team.folder / "model.partial").exists()
+
+    with held_at(bucket, is_writing, lambda: team.cluster.run(*arguments)) as export:
+        team.promote("model")
+    assert isinstance(export.exception(), subprocess.CalledProcessError)
+    assert steps_in(team.follow().latest()) == 1
+    assert os.listdir(team.folder) == ["model"]
+
+
+def test_a_file_that_is_being_replaced_is_not_promoted(team, bucket):
+    def is_upload(method, path):
+        return method in ("PUT", "POST") and "partial" not in path
+
+    team.release("good")
+    paceline.export(bucket / "model", team.job)
+    team.train()
+    with (
+        held_at(bucket, is_upload, lambda: paceline.export(bucket / "model", team.job)) as export,
+        pytest.raises(ValueError, match=r"an export is replacing.*Nothing was promoted"),
+    ):
+        paceline.promote(bucket / "model", team.job)
+    assert steps_in(team.follow().latest()) == 1
+    paceline.promote(bucket / "model", team.job, version=export.result()["version"])
+
+
+def test_a_promoted_file_that_cannot_be_read_is_not_taken_for_gone(team, bucket):
+    team.train()
+    paceline.export(bucket / "base", team.job)
+    paceline.export(bucket / "model", team.job, since=bucket / "base")
+    paceline.promote(bucket / "model", team.job)
+    team.train()
+    bucket.relay.fault = lambda method, path: "expired" if path.endswith("/base") else None
+    with pytest.raises(ValueError, match="is promoted and cannot be read"):
+        paceline.export(bucket / "model", team.job)
+    bucket.relay.mend()
+    assert steps_in(team.follow().latest()) == 1
 
 
 def test_a_file_that_differs_only_in_its_unseen_rows_is_not_served(up, tmp_path):

@@ -10,11 +10,11 @@ struct PromotionOptions : ActionOptions {
   std::optional<uint64_t> version;
 };
 
-int Promote(const PromotionOptions& options) {
+int Run(const PromotionOptions& options) {
   Operator connection(options.job);
-  const pb::Command command = PromoteCommand(options.path, options.version);
-  options.Run(connection, command);
-  const pb::Promotion& promoted = command.promote();
+  const pb::Promotion promoted =
+      Promote(options.path, options.version,
+              [&](const pb::Command& command) { options.Run(connection, command); });
   if (options.json) {
     PrintJson({{"path", promoted.path()}, {"version", promoted.version()}});
   } else {
@@ -34,7 +34,7 @@ const CliCommand kPromote("promote", "Have gated followers serve an export", [](
                  "The version that you have validated. A file of another one is refused")
       ->check(CLI::NonNegativeNumber);
   options->AddTo(app);
-  return [options] { return Promote(*options); };
+  return [options] { return Run(*options); };
 });
 
 }  // namespace

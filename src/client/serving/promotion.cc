@@ -3,10 +3,13 @@
 #include <fmt/core.h>
 #include <google/protobuf/stubs/common.h>
 
+#include <thread>
+
 #include "client/driver.h"
 #include "client/operator.h"
 #include "client/serving/local_copy.h"
 #include "runtime/exports/export_chain.h"
+#include "runtime/exports/replacement_notice.h"
 
 namespace paceline {
 namespace {
@@ -14,6 +17,8 @@ namespace {
 // Damage may show only at the end of a large file. Trying again takes one part in so many of the
 // follower's time.
 constexpr int kRestPerFailedLoad = 10;
+constexpr Duration kPatienceWithNotice = 3s;
+constexpr Duration kBetweenLooks = 50ms;
 
 // Rows that are in no file come from the tables' declarations, so those count too.
 uint64_t ChecksumOfModel(const ExportHead& head, uint64_t of_weights) {
@@ -22,9 +27,35 @@ uint64_t ChecksumOfModel(const ExportHead& head, uint64_t of_weights) {
   return checksum;
 }
 
+// Empty if the file is as it was read, and no export is about to replace it.
+std::string ThreatTo(const ExportFile& file) {
+  const ExportMark& read = file.head().mark;
+  // An export that has learnt of the promotion soon takes its notice down.
+  const Time deadline = Time::clock::now() + kPatienceWithNotice;
+  while (const auto notice = ReplacementNotice::Find(file.path(), read.version)) {
+    if (Time::clock::now() > deadline) {
+      return fmt::format("an export is replacing {}. If none is running, remove {}",
+                         file.path().string(), notice->string());
+    }
+    std::this_thread::sleep_for(kBetweenLooks);
+  }
+  const ExportMark now = ExportFile(file.path()).head().mark;
+  if (now.version == read.version && now.checksum == read.checksum) return "";
+  return fmt::format("an export has replaced {} with version {}", file.path().string(),
+                     now.version);
+}
+
+void RequireUnreplaced(const ExportChain& chain, std::string_view consequence) {
+  for (const ExportFile& file : chain.files()) {
+    if (const std::string threat = ThreatTo(file); !threat.empty())
+      throw InvalidArgument(fmt::format("{}. {}", threat, consequence));
+  }
+}
+
 }  // namespace
 
-pb::Command PromoteCommand(const std::string& path, std::optional<uint64_t> version) {
+pb::Promotion Promote(const std::string& path, std::optional<uint64_t> version,
+                      const std::function<void(const pb::Command&)>& run) {
   const Location file = Location::Parse(path);
   const ExportChain chain = ExportChain::Complete({file});
   const ExportMark& mark = chain.head().mark;
@@ -42,14 +73,16 @@ pb::Command PromoteCommand(const std::string& path, std::optional<uint64_t> vers
   promotion.set_version(mark.version);
   promotion.set_checksum(
       ChecksumOfModel(chain.head(), chain.ForEachSection([](const Section&) {})));
-  return command;
+  RequireUnreplaced(chain, "Nothing was promoted");
+  run(command);
+  RequireUnreplaced(chain, "Followers may not find what was promoted, so promote again");
+  return promotion;
 }
 
 uint64_t promote(const std::string& job, const std::string& path, const PromoteOptions& options) {
   Operator connection(job);
-  const pb::Command command = PromoteCommand(path, options.version);
-  connection.Run(command, options.timeout);
-  return command.promote().version();
+  const auto run = [&](const pb::Command& command) { connection.Run(command, options.timeout); };
+  return Promote(path, options.version, run).version();
 }
 
 PromotionLoader::PromotionLoader(const std::vector<std::string>& tables) {

@@ -16,7 +16,9 @@
 namespace paceline {
 
 // Reads all of the export, so that one which no follower could load is refused here.
-pb::Command PromoteCommand(const std::string& path, std::optional<uint64_t> version);
+// `run` puts the command to the job. It throws too if an export replaces the files meanwhile.
+pb::Promotion Promote(const std::string& path, std::optional<uint64_t> version,
+                      const std::function<void(const pb::Command&)>& run);
 
 // Loads each promoted export once.
 class PromotionLoader {
