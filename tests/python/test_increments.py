@@ -172,6 +172,7 @@ def test_a_series_shares_unchanged_rows_and_each_checkpoint_stands_alone(trained
         cluster.run("checkpoint", tmp_path / "whole")
         alone = shutil.copytree(newest, tmp_path / "alone")
         for folder in (alone, tmp_path / "whole"):
+            Path(f"{folder}.export").unlink(missing_ok=True)
             assert run("export", f"{folder}.export", "--from", folder).returncode == 0
             shutil.rmtree(folder)
         assert bits(paceline.load_export(f"{alone}.export")) == bits(

@@ -64,6 +64,7 @@ def main(folder):
                     verdict.need("server/out" in refusal, refusal)
                     print(f"pair {saved}:", *said, "reading it:", refusal, sep="\n")
                     return True
+                os.remove("model.safetensors")
             for name in os.listdir("server"):
                 shutil.rmtree(f"server/{name}", ignore_errors=True)
         print(saved, "were saved, and all are whole")
