@@ -4,6 +4,21 @@
 
 namespace paceline::sim {
 
+namespace {
+
+bool HasAllDeclared(const pb::Manifest& manifest) {
+  uint32_t present = 0;
+  uint32_t declared = 0;
+  for (const pb::Step& step : manifest.steps()) {
+    if (step.workers() == 0 || step.pass().batch() > 0) continue;
+    ++present;
+    declared = std::max(declared, step.workers());
+  }
+  return present >= declared;
+}
+
+}  // namespace
+
 void WeightOracle::BeforeCommit(const pb::Manifest& manifest, const Ledger& ledger) {
   const int64_t now = ledger.state().pins().millis();
   for (const pb::Step& step : manifest.steps()) {
@@ -63,9 +78,16 @@ void WeightOracle::AfterCommit(const pb::Manifest& manifest, const Ledger& ledge
 
   constexpr double kRounding = 1e-6;
   const bool lockstep = manifest.steps(0).bound() == kLockstep;
-  const double least =
-      lockstep ? examples : fleets / examples * static_cast<double>(*batches_.begin());
-  const double most = lockstep ? examples : static_cast<double>(most_members_ * *batches_.rbegin());
+  const bool has_run_apart = ledger.state().fleet().has_run_apart();
+  has_run_apart_ = has_run_apart_ || !lockstep;
+  Require(has_run_apart ? has_run_apart_ : lockstep, "the ledger is wrong about past modes");
+  double least = fleets / examples * static_cast<double>(*batches_.begin());
+  auto most = static_cast<double>(most_members_ * *batches_.rbegin());
+  if (lockstep) {
+    const bool is_whole = !has_run_apart || HasAllDeclared(manifest);
+    least = is_whole ? examples : std::max(least, examples);
+    most = is_whole ? examples : std::max(most, examples);
+  }
   const double divisor = effect.scale.value().clock_examples;
   Require(divisor > least - kRounding && divisor < most + kRounding,
           "an example was weighed as one of {}, and not of {} to {}", divisor, least, most);

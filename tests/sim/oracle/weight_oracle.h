@@ -27,6 +27,7 @@ class WeightOracle {
   size_t trainers_ = 0;      // That surely count in this round.
   size_t most_members_ = 0;  // That were there, or were declared.
   std::set<uint64_t> batches_;
+  bool has_run_apart_ = false;  // In any history.
 };
 
 }  // namespace paceline::sim
