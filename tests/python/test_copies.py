@@ -69,3 +69,16 @@ def test_a_copy_goes_on_as_its_twin(seed, tmp_path):
                 )
             for got, wanted in zip(read(job), expected, strict=True):
                 assert_alike(got, wanted)
+
+
+def test_another_number_of_shards_names_the_tables_that_it_changes(up, tmp_path, capfd):
+    cluster = up(shards=1, replicas=1)
+    with cluster.connect("w") as worker:
+        worker.sparse("plain", 2)
+        worker.sparse("sized", 2, max_rows=10)
+        worker.sparse("whitened", 2, optimizer=paceline.WhitenedAdagrad(0.1))
+    cluster.run("checkpoint", tmp_path / "saved")
+    restore = "restore", tmp_path / "saved", "--replace"
+    for command, tells in (restore, False), (("reshard", 2), True), (restore, True):
+        said = cluster.run(*command) + capfd.readouterr().err
+        assert ("max_rows or whitening: sized, whitened." in said) == tells, said

@@ -126,6 +126,7 @@ Undone RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access, 
   script.SendTheRest(begun, {send, [&] { in_flight.Settle(); }});
   if (into != RestoreInto::kEmptyJob) std::this_thread::sleep_until(leases_end);
   Undone undone;
+  undone.shards = job.shards();
   undone.ended_workers.assign(begun.ended_workers().begin(), begun.ended_workers().end());
   for (const pb::TakenFile& file : begun.undone_files()) {
     undone.files[file.pass()].push_back(FileNameOf(file.name()));

@@ -20,6 +20,7 @@ struct Undone {
   UndoneFiles files;
   UndoneFiles excluded;  // The paths that are excluded, though the checkpoint has trained on them.
   std::vector<std::string> ended_workers;  // With batches of their own since the checkpoint.
+  uint32_t shards = 0;                     // The job's.
 };
 
 // Loads a checkpoint into a running job of any shard count. Throws InvalidArgument, having changed

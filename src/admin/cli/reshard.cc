@@ -3,6 +3,7 @@
 
 #include "admin/cli/action.h"
 #include "admin/cli/output.h"
+#include "admin/cli/shard_count.h"
 #include "admin/local_cluster/local_cluster.h"
 #include "admin/local_cluster/local_job.h"
 #include "admin/process/poll.h"
@@ -50,6 +51,7 @@ class Reshard {
       FollowJob();
     }
     const bool has_removed = RemoveOldServers();
+    if (ShardsIn(status_) != before) NameTablesThatDependOnShards(connection_.catalog());
     return Report(before, has_removed);
   }
 
