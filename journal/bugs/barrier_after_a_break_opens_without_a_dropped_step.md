@@ -1,11 +1,11 @@
-Closed in 0.10.0: see [the low-level worker is told](../low-level-worker-is-told.md).
+# A barrier opened without a dropped step
 
-# A barrier after a `break` opens without a dropped step
+It was on record as a limit of 0.10.0. The other ranks validated 7 steps of 8, and only the rank that had lost it heard, at
+`close()`.
 
-**Open.** It was a known issue with no script. The others validate without a dead rank's last step, and only that rank is told.
+**Cause:** a seat is taken once its worker's steps are settled, whether saved or dropped.
 
-**Cause.** A barrier awaits only connected workers, and the loop that would repeat the batch has been left.
+**Fix:** Python's `barrier()` first waits for the steps of its loops, and raises `StepDropped` for one that no loop has repeated.
 
-**Rejected.** To hold the barrier for that rank would not bring the step back, since only the script can compute it.
-
-**Test.** The script of this name.
+**Test:** `test_a_barrier_does_not_open_without_a_step_that_was_dropped_before_a_break` in `tests/python/test_barriers.py`. It
+replaces a script that asserted the old result.

@@ -20,19 +20,17 @@ def sampler_role(loader: object) -> str | None:
 
 
 class _Sampler(Iterator[list[int]]):
-    """A DataLoader asks for batches long before it needs them, and stops for good if it gets none.
-
-    So when the next batch is not known yet, it gets item 0 alone, and that result is thrown away.
-    """
+    """It runs out whenever the next batch is not known yet, and goes on once that is."""
 
     def __init__(self) -> None:
         self.waiting: deque[Batch] = deque()
         self.given: deque[Hashable] = deque()
+        self.has_run_out = False  # At the loader's latest question.
 
     def __next__(self) -> list[int]:
-        if not self.waiting:
-            self.given.append(b"")
-            return [0]
+        self.has_run_out = not self.waiting
+        if self.has_run_out:
+            raise StopIteration
         batch = self.waiting.popleft()
         self.given.append(batch.key)
         indices: list[int] = batch.data.tolist()
@@ -79,15 +77,25 @@ class LoaderFeed(ItemFeed):
         copies = not self._loader.num_workers and (self._per_step > 1 or self.looks_ahead)
         try:
             while any(key not in loaded for key in needed):
-                if self._results is None:
-                    self._results = iter(self._loader)
-                data = next(self._results)
+                data = next(self._busy_results())
                 if (key := sampler.given.popleft()) in wanted:
                     loaded[key] = self._copies.of(data) if copies else data
-        except StopIteration as error:  # The sampler never ends, so it is the script's own.
+        except StopIteration as error:  # A batch was due, so it is the script's own.
             self.close()
             raise RuntimeError("the DataLoader's data set has raised StopIteration") from error
         except BaseException:
             self.close()
             raise
         return [wanted[key]._replace(data=loaded[key]) for key in needed]
+
+    def _busy_results(self) -> Iterator[Any]:
+        """A DataLoader asks for one batch as it gives one, so it never makes up for a lack."""
+        sampler = self._sampler
+        if ask := getattr(self._results, "_try_put_index", None):
+            room = self._loader.num_workers * self._loader.prefetch_factor - len(sampler.given)
+            for _ in range(min(room, len(sampler.waiting))):
+                ask()
+        # A subclass may hide that iterator in its own, which is then over.
+        if self._results is None or (sampler.has_run_out and not sampler.given):
+            self._results = iter(self._loader)
+        return self._results

@@ -167,3 +167,26 @@ def test_a_barrier_gives_no_clock_to_a_paused_worker_that_has_never_trained(job)
         waiting.result()
         states = {it["name"]: it["state"] for it in paceline.status(job)["workers"]}
         assert states["scorer"] != "live"
+
+
+@pytest.mark.parametrize("batches", [range(4), paceline.Pass("p", 4, 1)], ids=["own", "pass"])
+def test_a_barrier_does_not_open_without_a_step_that_was_dropped_before_a_break(job, batches):
+    with paceline.connect(job, "w") as worker, paceline.connect(job, "other") as other:
+        seen = worker.sparse("seen", 1)
+        worker.barrier("trained", 0)
+        for step, _ in (loop := worker.steps(batches)):
+            subprocess.run(
+                [sys.executable, "-m", "paceline", "evict", "w", "--job", job], check=True
+            )
+            step.push({seen: ([0], [1])})
+            break
+        with pytest.raises(paceline.StepDropped, match="barrier would open without it"):
+            worker.barrier("trained", 1)
+        with pytest.raises(paceline.Unavailable, match="w to reach"):
+            other.barrier("trained", 1, timeout=1)
+        other.leave_barrier()
+        other.close()
+        for step, _ in loop:
+            step.push({seen: ([0], [1])})
+        worker.barrier("trained", 1)
+        assert paceline.observe(job).read({"seen": [0]})["seen"] == 4

@@ -121,3 +121,50 @@ def test_a_pass_prefetches_the_next_steps_rows(up, micro_batches):
     with ThreadPoolExecutor(2) as pool:
         assert np.concatenate(list(pool.map(train, "ab"))).mean() > 0.8
     assert_array_equal(cluster.observe("seen", range(2000)), np.ones((2000, 1)))
+
+
+class Whole(Dataset):
+    def __getitems__(self, items):
+        assert len(items) == 4
+        return torch.tensor(items)
+
+    def __getitem__(self, items):
+        return self.__getitems__(items)
+
+
+class Wrapping(DataLoader):
+    def __iter__(self):
+        yield from super().__iter__()
+
+
+@pytest.mark.parametrize("kind", [DataLoader, Wrapping])
+@pytest.mark.parametrize("role", ["sampler", "batch_sampler"])
+def test_a_loaders_workers_get_only_batches_of_the_pass(up, kind, role):
+    shared = paceline.Pass("p", 43, 4, drop_last=True)
+    options = {role: shared} | ({"batch_size": None} if role == "sampler" else {})
+    loader = kind(Whole(), num_workers=2, collate_fn=torch.clone, **options)
+    with up().connect("w") as worker:
+        assert torch.cat(skip_all(worker.steps(loader))).tolist() == list(range(40))
+
+
+@pytest.mark.parametrize("micro_batches", [None, 4])
+def test_a_step_with_a_batch_that_failed_to_load_cannot_be_pushed(up, tmp_path, micro_batches):
+    data, cluster = Numbers(tmp_path / "log", broken=5), up()
+    loader = DataLoader(data, batch_sampler=paceline.Pass("p", 16, 2))
+    with cluster.connect("w") as worker:
+        seen, refusals = worker.sparse("seen", 1), 0
+        for step, parts in (loop := worker.steps(loader, micro_batches=micro_batches, trim=False)):
+            done = []
+            try:
+                for items, _ in parts if micro_batches else [parts]:
+                    done += items.tolist()
+                for _ in range(0 if micro_batches else 3):
+                    done += loop.extend()[0].tolist()
+            except OSError:
+                with pytest.raises(paceline.InvalidArgument, match="has failed to load"):
+                    count(step, seen, done)
+                refusals += 1
+            else:
+                count(step, seen, done)
+    assert refusals == 1
+    assert_array_equal(cluster.observe("seen", range(16)), np.ones((16, 1)))
