@@ -1,10 +1,25 @@
 """What the package raises."""
 
+import threading
+
+
+class _Interruptions(threading.local):
+    count = 0  # This thread's errors after which a loop goes on, if it is asked again.
+
+
+interruptions = _Interruptions()
+
 
 class Error(Exception):
     """The base of all of Paceline's errors."""
 
     __module__ = "paceline"
+
+
+class _Interruption(Error):
+    def __init__(self, *arguments: object) -> None:
+        super().__init__(*arguments)
+        interruptions.count += 1
 
 
 class InvalidArgument(Error, ValueError):
@@ -13,7 +28,7 @@ class InvalidArgument(Error, ValueError):
     __module__ = "paceline"
 
 
-class Unavailable(Error):
+class Unavailable(_Interruption):
     """A wait reached its timeout. The message says what it waits for; it can be called again."""
 
     __module__ = "paceline"
@@ -25,7 +40,7 @@ class StepDropped(Error):
     __module__ = "paceline"
 
 
-class PushRefused(Error):
+class PushRefused(_Interruption):
     """A full shard refused a push. It was dropped with the steps after it; the worker can go on."""
 
     __module__ = "paceline"

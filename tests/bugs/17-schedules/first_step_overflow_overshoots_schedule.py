@@ -16,7 +16,7 @@ RANKS, STEPS, EPOCHS = 2, 6, 2
 
 
 def run_rank(job, rank, results):
-    with paceline.connect(job) as worker:
+    with paceline.connect(job, workers=RANKS) as worker:
         model, positions = nn.Linear(2, 1), []
         inner = torch.optim.SGD(model.parameters(), lr=0.1)
         told = RANKS if CONTROL else None

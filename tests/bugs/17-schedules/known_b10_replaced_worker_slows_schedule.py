@@ -19,7 +19,7 @@ WORKERS, STEPS = 2, 150
 
 
 def trainer(job, rank, count, results):
-    model, worker = nn.Linear(1, 1), paceline.connect(job)
+    model, worker = nn.Linear(1, 1), paceline.connect(job, workers=WORKERS)
     optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1.0), model, worker, rank=rank)
     decay = torch.optim.lr_scheduler.LinearLR(optimizer, 1.0, 0.0, STEPS)
     for _batch in optimizer.steps(

@@ -21,7 +21,7 @@ BAD = STEPS - 1 - CONTROL
 def trainer(job, rank, ready):
     model = nn.Linear(1, 1, bias=False)
     nn.init.zeros_(model.weight)
-    with paceline.connect(job) as worker:
+    with paceline.connect(job, workers=2) as worker:
         scaler = torch.amp.GradScaler("cpu")
         optimizer = pt.Optimizer(
             torch.optim.SGD(model.parameters(), 1.0), model, worker, scaler=scaler, rank=rank

@@ -20,7 +20,7 @@ STEPS = LINES // BATCH // WORKERS
 
 
 def trainer(job, rank, folder, results):
-    model, worker = nn.Linear(1, 1), paceline.connect(job)
+    model, worker = nn.Linear(1, 1), paceline.connect(job, workers=WORKERS)
     optimizer = pt.Optimizer(torch.optim.SGD(model.parameters(), lr=1.0), model, worker, rank=rank)
     decay = torch.optim.lr_scheduler.LinearLR(optimizer, 1.0, 0.0, STEPS)
     for _ in optimizer.steps(paceline.FilePass("logs", folder, batch=BATCH), scheduler=decay):

@@ -1,4 +1,4 @@
-"""A script stops early by `break`, clamps, and is then restarted. The restart judges the last epoch
+"""A script stops early and breaks, clamps, and is then restarted. The restart judges the last epoch
 again, on the clamped weights, and trains further epochs. With --state, each verdict clamps, and the
 restart saves the clamped weights' score in `state`.
 
@@ -29,6 +29,7 @@ def main(job, scratch, control):
                 script.train_pass(f"run {epoch}")
                 state["scores"].append(script.weight.item())
                 if state["scores"][-1] >= 2:
+                    script.optimizer.stop_job()
                     break
                 if in_verdict:
                     clamp()

@@ -1,4 +1,4 @@
-"""When all ranks leave epochs() by break, the next named edit must wait for rank 0.
+"""When all ranks stop epochs() and break, the next named edit must wait for rank 0.
 
 Each epoch, rank 0 saves best.pt, which takes a second. All ranks stop once the loss meets a target,
 and then load best.pt in an edit. Without the wait, rank 1 would load the epoch before's file. The
@@ -38,6 +38,7 @@ def work(job, rank, path):
                 time.sleep(1)
                 torch.save(model.state_dict(), path)
             if model.weight.item() >= 30 and not verdict.CONTROL:
+                optimizer.stop_job()
                 break
         with optimizer.editing("load the best"):
             model.load_state_dict(torch.load(path))

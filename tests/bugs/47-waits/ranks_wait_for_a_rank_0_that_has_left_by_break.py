@@ -1,11 +1,10 @@
-"""Rank 0 alone leaves epochs() by `break`, and ends. The job cannot tell that from a crash, so the
-other rank waits for its verdict, with a note in the log, until its timeout. By default it has none.
+"""Rank 0 alone leaves epochs() by `break`, and ends. The other rank must not wait for its verdict
+for ever, but get an error that says to call stop_job().
 
 The control calls stop_job().
 Promise: docs/pytorch.md: a script that breaks a rule gets an error that says what to write
 Kind: hang
 """
-# Open: a break looks like an error, after which rank 0 would be started again.
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -29,6 +28,10 @@ def waits_in_vain(job, rank):
             print(error)
             verdict.need("rank 0 to come through" in str(error), "the wait is for rank 0")
             return True
+        except paceline.InvalidArgument as error:
+            print(error)
+            is_named = "rank 0 has left" in str(error) and "stop_job()" in str(error)
+            verdict.need(rank and is_named and not verdict.CONTROL, "the error names the cause")
     return False
 
 

@@ -435,3 +435,19 @@ def test_clearing_only_a_table_after_two_parts_of_a_batch_is_refused(worker, how
         with pytest.raises(paceline.InvalidArgument, match="before the first part"):
             optimizer.step()
         optimizer.skip()
+
+
+@pytest.mark.parametrize("grouping", ["accumulate", "micro_batches"])
+def test_a_clip_that_would_reach_only_a_steps_last_batch_is_refused(worker, grouping):
+    def script():
+        for at, batch in enumerate(optimizer.steps(IDS.split(4), trim=False, **{grouping: 2})):
+            for ids in batch if grouping == "micro_batches" else [batch]:
+                optimizer.backward(loss_of(model, ids), len(ids))
+            if at or grouping == "micro_batches":
+                nn.utils.clip_grad_norm_(model.top.parameters(), 1000)
+            optimizer.step()
+
+    model, optimizer = wrap(worker, norm=False, own_gradients=True)
+    with pytest.raises(paceline.InvalidArgument, match=r"last batch.*clip_norm.*pre_hook"):
+        script()
+    assert_job_has(worker.job, Model(norm=False))

@@ -1,6 +1,7 @@
 """Lightning trains and validates through the adapter as it does alone, or is refused."""
 
 import itertools
+import time
 
 import pytest
 import torch
@@ -255,3 +256,27 @@ def test_a_module_trains_in_epochs_with_no_trainer(worker):
             module.training_step(ids, index).backward()
             module.optimizer.step()
     assert_job_has(worker.job, trained_alone(IDS[:30].split(5) * 2))
+
+
+@pytest.mark.parametrize(
+    ("limits", "steps"), [({}, 4), ({"limit_train_batches": 2}, 2), ({"max_steps": 3}, 3)]
+)
+def test_a_rank_validates_and_saves_with_a_slower_ranks_steps(job, limits, steps):
+    class Saving(Module):
+        def validation_step(self, ids):
+            self.losses.append(self.model.top.weight.tolist())
+
+        def on_train_end(self):
+            self.saved = self.model.top.weight.detach().clone()
+
+    def script(worker, rank):
+        loader = DataLoader(IDS[:32], 4, sampler=DistributedSampler(IDS[:32], 2, rank))
+        module = Saving(worker, loader=loader, rank=rank, workers=2)
+        module.at_batch = lambda index: rank and index == steps - 1 and time.sleep(2)
+        return module.fit(max_epochs=1, num_sanity_val_steps=0, **limits)
+
+    paceline.set_mode("async", job)
+    quick, slow = on_ranks(job, script)
+    assert quick.losses == slow.losses
+    last = paceline.observe(job).read({"top.weight": None})["top.weight"]
+    assert quick.saved.flatten().tolist() == last.tolist()

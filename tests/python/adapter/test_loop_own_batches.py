@@ -294,3 +294,34 @@ def test_a_rank_that_has_missed_rounds_has_the_rate_of_its_round(job, way):
     shared = sorted(first.keys() & second.keys())
     assert len(shared) > 3
     assert [first[it] for it in shared] == [second[it] for it in shared]
+
+
+@pytest.mark.parametrize("mode", ["lockstep", "async"])
+def test_a_rank_that_stops_after_len_batches_reads_the_others_steps(job, mode):
+    def script(model, optimizer, rank):
+        batches = iter(loop := optimizer.steps(ALL[2:] if rank else ALL[:2]))
+        for _ in range(len(loop)):
+            optimizer.backward(model(batch := next(batches)), 1)
+            if batch == ROWS - 1:
+                until_awaited(job, "w1")
+            optimizer.step()
+        return rows_of(model)
+
+    paceline.set_mode(mode, job)
+    assert on_ranks(job, script, workers=2) == [[1] * ROWS] * 2
+
+
+def test_one_rank_may_read_after_its_last_batch_while_the_other_waits_for_it_in_the_loop(job):
+    def script(model, optimizer, rank):
+        loop = optimizer.steps(share_of(rank), timeout=60)
+        last = len(loop) if rank == 0 else 3
+        for count, batch in enumerate(loop, 1):
+            optimizer.backward(model(batch), len(batch))
+            optimizer.step()
+            if (rank, count) == (0, last):
+                assert rows_of(model) == [1] * ROWS
+            both.wait(60)
+
+    both = threading.Barrier(2)
+    paceline.set_mode("async", job)
+    on_ranks(job, script, workers=2)

@@ -428,14 +428,10 @@ def test_ranks_keep_to_ddp_though_one_has_no_batch_or_skips(job):
     assert [at for _, at in steps] == [0, 1, 1, 1, 2, 3, 3, 3, 4, 4, 4, 5]
 
 
-def test_workers_defaults_to_the_world_size_and_then_to_min_workers(job, monkeypatch):
+def test_workers_defaults_to_the_world_size(job, monkeypatch):
     monkeypatch.setenv("WORLD_SIZE", "3")
     with launch(job) as script:
         assert positions(*script, a_pass("a")) == [0, 0, 0, 1, 1, 1, 2]
-    monkeypatch.delenv("WORLD_SIZE")
-    monkeypatch.setattr(paceline.Worker, "min_workers", 4)
-    with launch(job, run="b") as script:
-        assert positions(*script, a_pass("b")) == [0, 0, 0, 0, 1, 1, 1]
 
 
 def test_more_workers_than_its_schedule_is_for_may_share_a_pass(job):

@@ -144,3 +144,13 @@ def test_a_rollback_in_a_loops_first_batch_only_takes_the_loop_back(job, worker,
             paceline.restore(tmp_path / "saved", job, replace=True)
         optimizer.step()
     assert in_job(job) == [1] * 12
+
+
+def test_scoring_in_eval_mode_is_refused_with_gradients_on_too(worker):
+    model, optimizer = wrap(worker)
+    for _ in optimizer.epochs("run", 1):
+        for batch in optimizer.steps(items("held out")):
+            model.eval()(batch)
+            with pytest.raises(paceline.InvalidArgument, match="over the loader itself"):
+                optimizer.skip()
+            optimizer.skip(everyone=False)

@@ -26,16 +26,18 @@ class Counter:
         return self.model.state_dict()["0.weight"][0].item()
 
 
-def test_after_a_barrier_the_model_stands_at_one_version_until_it_is_refreshed(job, worker):
+def test_the_model_stands_at_one_version_until_a_barrier_brings_the_others_steps(job, worker):
     paceline.set_mode("async", job)
     (first := Counter(worker)).train(2)
     assert first.saved() == 2
     with paceline.connect(job) as other:
         Counter(other).train(3)
-    worker.barrier("end", 1)
     assert first.model[0].weight.sum().item() == first.saved() == 2
-    first.optimizer.refresh()
-    assert first.saved() == 5
+    with first.optimizer.paused():
+        worker.barrier("end", 1)
+        assert first.saved() == 2
+    worker.barrier("end", 2)
+    assert first.model[0].weight.sum().item() == first.saved() == 5
 
 
 def test_a_barrier_does_not_mix_loaded_weights_with_newer_ones(job, worker):

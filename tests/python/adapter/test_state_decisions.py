@@ -39,6 +39,7 @@ def finish_epochs(model, optimizer, breaks=False):
         train(model, optimizer, items("first"))
         rows_of(model)
         if breaks:
+            optimizer.stop_job()
             break
 
 

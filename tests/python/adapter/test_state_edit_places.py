@@ -32,6 +32,7 @@ def run_epochs(made, name, count, last=None):
     for epoch in made[1].epochs(name, count):
         train(*made, items(f"{name} {epoch}"))
         if epoch == last:
+            made[1].stop_job()
             break
 
 

@@ -148,9 +148,10 @@ def test_what_a_deciding_worker_has_not_done_is_refused_on_all(job, decided_by, 
         return list(optimizer.epochs("run", 1, {"best": 9}, decided_by=decided_by))
 
     together = threading.Barrier(2)
-    on_ranks(job, refused)
+    resume = act != "left the epochs"  # Otherwise that worker is refused, and the others wait.
+    on_ranks(job, refused, resume=resume)
     assert in_job(job) == [1] * ROWS
-    assert [0] in on_ranks(job, mended)
+    assert not resume or [0] in on_ranks(job, mended)
 
 
 def test_a_change_that_comes_after_the_commit_is_refused_too(job):
@@ -292,16 +293,16 @@ def test_an_edit_with_one_name_is_made_once_in_every_epoch(job):
     assert in_job(job) == [1] * ROWS
 
 
-@pytest.mark.parametrize("ends", ["at its count", "by a break", "by stop_job"])
+@pytest.mark.parametrize("ends", ["at its count", "by stop_job and a break", "by stop_job"])
 @pytest.mark.parametrize("has_new_optimizer", [False, True])
 def test_one_launch_may_not_use_a_name_twice(worker, has_new_optimizer, ends):
     model, optimizer = wrap(worker)
     for _ in optimizer.epochs("run", 1):
         train(model, optimizer, items("first"))
-        if ends == "by a break":
-            break
-        if ends == "by stop_job":
+        if "stop_job" in ends:
             optimizer.stop_job()
+        if "break" in ends:
+            break
     if has_new_optimizer:
         model, optimizer = wrap(worker, model)
     with pytest.raises(ValueError, match="been through epochs 'run'"):
@@ -348,7 +349,7 @@ def test_an_epoch_that_a_stop_has_cut_short_raises_and_goes_on_in_a_restart(job)
     assert state == {"partial": False, "seen": [ROWS, 2 * ROWS]}
 
 
-@pytest.mark.parametrize("leaves_by", ["break", "stop_job"])
+@pytest.mark.parametrize("leaves_by", ["stop_job and break", "stop_job"])
 @pytest.mark.parametrize("then", ["scores", "edits", "trains", "has a new optimizer"])
 def test_epochs_that_were_left_are_over_once_the_script_has_gone_on(job, leaves_by, then):
     given = []
@@ -359,9 +360,9 @@ def test_epochs_that_were_left_are_over_once_the_script_has_gone_on(job, leaves_
                 train(model, optimizer, items(f"epoch {epoch}"))
                 state["seen"].append(rows_of(model)[0])
                 if state["seen"][-1] == 2:
-                    if leaves_by == "break":
-                        break
                     optimizer.stop_job("early")
+                    if "break" in leaves_by:
+                        break
             optimizer.worker.clear_stop()
             if then == "has a new optimizer":
                 model, optimizer = wrap(optimizer.worker, model, run="day")
@@ -372,7 +373,7 @@ def test_epochs_that_were_left_are_over_once_the_script_has_gone_on(job, leaves_
                 train(model, optimizer, items("fine tuning"))
             assert rows_of(model)[0] == {"scores": 2, "edits": 1}.get(then, 3)
         assert state == {"seen": [1, 2]}
-    assert given == [0, 1] + [1] * ((leaves_by, then) == ("break", "scores"))
+    assert given == [0, 1] + [1] * ((leaves_by, then) == ("stop_job and break", "scores"))
 
 
 @pytest.mark.parametrize("then", ["reads", "trains", "exports", "closes"])

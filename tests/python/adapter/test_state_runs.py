@@ -203,7 +203,7 @@ def test_a_new_run_is_refused_while_the_last_is_unfinished(job, where):
 
 
 def test_a_restart_that_dies_in_what_is_finished_leaves_its_run_finished(job):
-    def crash(_):
+    def crash(*_):
         raise Crash
 
     script(job, "a", items("all"))

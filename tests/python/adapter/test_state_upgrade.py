@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 import torch
+from state_support import Stateful
 from torch.testing import assert_close
 
 import paceline
@@ -375,3 +376,36 @@ def test_a_job_that_0_8_0_has_clamped_goes_on_without_the_clamps(job, stored, st
                 (-model.weight.sum()).backward()
                 optimizer.step()
     assert paceline.observe(job).read({"weight": None})["weight"] == 5
+
+
+@pytest.mark.parametrize(
+    ("release", "story", "position"),
+    [("0.7.0", "named_schedule", 4), ("0.9.0", "half_pass_of_a_named_schedule", 6)],
+)
+def test_an_old_schedule_does_not_begin_again_in_a_run_of_its_name(
+    job, restore, release, story, position
+):
+    restore(story, release)
+    for _ in range(2):
+        script = days("day 3", decays=True)
+        refused(job, f"schedule='january' to position {position}.*the rate", script, run="january")
+    refused(job, "start the scheduler at the rate reached", days(), schedule="january")
+
+
+def test_a_source_does_not_overwrite_an_old_cursor_that_the_script_has_not_read(job, restore):
+    def script(model, optimizer, reads=False):
+        source = Stateful(torch.arange(ITEMS).split(BATCH))
+        if reads:
+            source.position = int(optimizer.worker.cursor.split()[1])
+        for batch in optimizer.steps(source, name="clicks"):
+            train(model, optimizer, [batch])
+            seen.extend(batch.tolist())
+
+    seen = []
+    restore("edits_and_cursors", "0.9.0")
+    for _ in range(2):
+        refused(job, r"cursor b'batch 3'.*read worker\.cursor", script)
+    refused(job, r"the old worker\.cursor", lambda _, optimizer: optimizer.step(cursor=b"4"))
+    on_job(job, partial(script, reads=True))
+    on_job(job, script)
+    assert seen == [6, 7]

@@ -35,7 +35,7 @@ EDITS = ("decay", "load")
 OTHERS = {
     "judge": "validates, saves, notes the loss in `state`, and steps a scheduler of epochs",
     "stop": "stop_job(), after a bad epoch",
-    "break": "leaves the epochs, after a bad one",
+    "break": "leaves the epochs after a bad one, with stop_job() if training follows",
     "finish": "stop_job(), once the long pass has run out",
     "freeze": "freezes a table, or thaws it after the first epoch",
     "peek": "validates in paused()",

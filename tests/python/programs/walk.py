@@ -59,6 +59,10 @@ class Walk(ABC):
             for statement in unit.bodies[epoch]:
                 self.do(statement)
                 if statement.word == "break" and self.state["bad"]:
+                    if self.program.resumes and not (
+                        unit.is_left_open or self.program.must_be_refused
+                    ):
+                        self.stop()
                     return
 
     def do(self, statement):

@@ -5,7 +5,6 @@ import sys
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from paceline._errors import PushRefused, Unavailable
 from paceline.torch.loop.loop import Loop
 from paceline.torch.loop.plan import Plan
 from paceline.torch.tables.intercept import uncompiled
@@ -18,15 +17,14 @@ class Batches:
 
     def __init__(self, plan: Plan, begin: Begin, check: Callable[[], None]) -> None:
         self._plan, self._begin, self._check = plan, begin, check
-        self._was_counted = False
+        self._lengths: set[int] = set()  # That were asked for. Its iterators share this.
         self._begun_by_next: Iterator[Any] | None = None
-        self._waiting: list[Loop] = []  # After an error that invites another try.
 
     def __iter__(self) -> Iterator[Any]:
         if self._begun_by_next is not None:
             return self._begun_by_next
-        plan, begin, was_counted = self._plan, self._begin, self._was_counted
-        return _Run(lambda: begin(plan, was_counted), self._check, self._waiting)
+        plan, begin, lengths = self._plan, self._begin, self._lengths
+        return _Run(lambda: begin(plan, bool(lengths)), self._check)
 
     def __next__(self) -> Any:
         self._begun_by_next = iter(self)
@@ -35,8 +33,8 @@ class Batches:
     def __len__(self) -> int:
         if self._plan.micro_batches is not None:
             raise TypeError("with micro_batches, the number of steps is not known beforehand")
-        self._was_counted = True
-        return len(self._plan.batches)
+        self._lengths.add(length := len(self._plan.batches))
+        return length
 
     def __bool__(self) -> bool:
         return True
@@ -53,8 +51,8 @@ class _Run(Iterator[Any]):
     That only ends it sooner: the next loop, edit or epoch's end would do the same.
     """
 
-    def __init__(self, begin: Callable[[], Loop], check: Callable[[], None], waiting: list[Loop]):
-        self._begin, self._check, self._waiting = begin, check, waiting
+    def __init__(self, begin: Callable[[], Loop], check: Callable[[], None]) -> None:
+        self._begin, self._check = begin, check
         self._loop: Loop | None = None
         self._process = os.getpid()
 
@@ -62,13 +60,9 @@ class _Run(Iterator[Any]):
     def __next__(self) -> Any:
         self._check()
         if self._loop is None:
-            waiting = self._waiting.pop() if self._waiting else None
-            self._loop = self._begin() if waiting is None or waiting.is_closed else waiting
-        try:
-            return next(self._loop)
-        except (Unavailable, PushRefused):  # This iterator or a new `for` goes on with it.
-            self._waiting[:], self._loop = [self._loop], None
-            raise
+            self._loop = self._begin()
+        self._loop.holder = id(self)
+        return next(self._loop)
 
     def close(self) -> None:
         """As a `break`, for an iterator that is kept in a variable."""
@@ -76,5 +70,6 @@ class _Run(Iterator[Any]):
             self._loop.close()
 
     def __del__(self, finalizing: Callable[[], bool] = sys.is_finalizing) -> None:
-        if not finalizing() and self._process == os.getpid():
-            self.close()
+        loop = self._loop
+        if loop and loop.holder == id(self) and not finalizing() and self._process == os.getpid():
+            loop.suspend() if loop.is_interrupted else loop.close()

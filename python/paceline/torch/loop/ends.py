@@ -12,6 +12,7 @@ from paceline.torch.state.meeting import Meeting
 
 # By run, the loops over batches with no name that each worker has begun, with any optimizer.
 _begun: weakref.WeakKeyDictionary[paceline.Worker, Counter[str]] = weakref.WeakKeyDictionary()
+_LENGTH, _END, _PLACES = 1, 2, 3  # Where ranks meet, after a loop's beginning.
 
 
 class Ends:
@@ -21,7 +22,7 @@ class Ends:
         self, course: Course, place: str, awaited: Callable[[], list[int]] | None = None
     ) -> None:
         self._records, self._awaited, self._number = course.records, awaited, 0
-        self._meeting = Meeting(course.records, place, course.rank)
+        self._course, self._meeting = course, Meeting(course.records, place, course.rank)
         self.is_declared = course.workers > 1 and course.rank in range(course.workers)
 
     def begin(self) -> None:
@@ -33,14 +34,23 @@ class Ends:
         else:
             self._meeting.join()
 
+    def have_length(self) -> None:
+        """This rank has stepped on its last batch, unless one is dropped. It does not wait."""
+        if self._meets():
+            self._meeting.come_to(self._number + _LENGTH)
+
+    def await_lengths(self) -> None:
+        if self._meets():
+            self._wait_at(self._number + _LENGTH)
+
     def leave(self) -> None:
         """At a break that ends the loop for good. It does not wait."""
         if self._meets():
-            self._meeting.come_to(self._number + 1)
+            self._meeting.come_to(self._number + _END)
 
     def finish(self) -> None:
         if self._meets():
-            self._wait_at(self._number + 1)
+            self._wait_at(self._number + _END)
             self._meeting.leave()
 
     def _meets(self) -> bool:
@@ -55,7 +65,10 @@ class Ends:
         records, awaited = self._records, self._awaited
         if awaited and records.worker.rolled_back_at > records.since:
             raise records.rolled_back("the end of this rank's batches")
-        return records.worker.stopped or (awaited is not None and not awaited())
+        if records.worker.stopped or awaited is None:
+            return records.worker.stopped
+        self._course.require_not_gone(ranks := awaited())
+        return not ranks
 
 
 class ResumingEnds(Ends):
@@ -92,8 +105,7 @@ class UnnamedEnds(Ends):
         self._record = course.in_run("end of batches with no name")
         super().__init__(course, self._record)
         self._begun, self._run = _begun.setdefault(course.records.worker, Counter()), course.run
-        self._number = 2 * self._begun[self._run]
-        self._course = course
+        self._number = _PLACES * self._begun[self._run]
         self._last_end: int | None = None  # A mark that ranks draw anew as they go on.
         self._has_come = False  # To the loop's end.
 
@@ -120,7 +132,7 @@ class UnnamedEnds(Ends):
                 "its last batches. The job has them now, but what those ranks have read lacks "
                 "them. For ranks to wait through any pause, give a source with state_dict()"
             )
-        self._wait_at(self._number + 1)
+        self._wait_at(self._number + _END)
         records.put(self._record, new_mark())
 
     def _await_late_ranks(self) -> None:

@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 import numpy as np
 import torch
+from torch.utils.data import DistributedSampler
 
 import paceline
 from paceline._errors import InvalidArgument
@@ -20,11 +21,33 @@ from paceline.torch.tables.gradient import Part
 _TABLE, _COLUMNS = "paceline.steps.v1", 256  # A float counts to 2**24, so clocks take turns.
 
 
-class PassCounter:
-    """The ledger counts them. A short step is a fraction of one."""
+def rounds_under_ddp(plan: Plan, workers: int) -> int | None:
+    """Of a pass with drop_last. DDP drops a rest on each rank, and a pass only one."""
+    sampler, shared = getattr(plan.batches, "sampler", None), pass_in(plan.batches)
+    if plan.shared and type(sampler) is DistributedSampler and sampler.num_replicas == workers:
+        batches = len(plan.batches)
+    elif plan.shared and plan.batches.batch_sampler.drop_last:
+        batches = (
+            math.ceil(len(plan.batches.dataset) / workers) // plan.batches.batch_sampler.batch_size
+        )
+    elif isinstance(shared, paceline.Pass) and shared.drop_last:
+        batches = math.ceil(shared.items / workers) // shared.batch
+    else:
+        return None
+    return math.ceil(batches / plan.per_step)
 
-    def __init__(self, records: Records, plan: Plan, place: str) -> None:
+
+class PassCounter:
+    """The ledger counts them. A short step is a fraction of one.
+
+    Any steps beyond so many `rounds` of all `workers` count as part of the last.
+    """
+
+    def __init__(
+        self, records: Records, plan: Plan, place: str, workers: int, rounds: int | None
+    ) -> None:
         self._records, self._plan, self._pass = records, plan, pass_in(plan.batches)
+        self._most = math.inf if rounds is None else rounds * workers
         self._is_over_files = isinstance(self._pass, paceline.FilePass)
         self.name = f"pass {self._pass.name!r}"
         self.limit_record: str | None = None
@@ -33,6 +56,9 @@ class PassCounter:
         )
 
     def before(self, step: paceline.Step) -> float:
+        return min(self._trained_before(step), max(self._most - 1, 0))
+
+    def _trained_before(self, step: paceline.Step) -> float:
         trained = step.pass_progress().trained
         if self._is_over_files or (self._plan.micro_batches and self._plan.trim):
             return trained
@@ -42,7 +68,10 @@ class PassCounter:
 
     def at_end(self) -> float:
         count = self._count()
-        return self._in_steps(count.examples if self._is_over_files else count.saved)
+        steps = self._in_steps(count.examples if self._is_over_files else count.saved)
+        if steps >= self._most and steps < self._in_steps(count.items):  # At a limit.
+            return max(self._most - 1, 0)
+        return min(steps, self._most)
 
     def has_run_out(self) -> bool:
         """Once the loop has ended. Every worker gets the same answer, however late it asks."""

@@ -3,6 +3,7 @@
 import base64
 import hashlib
 import logging
+import re
 import zlib
 from collections.abc import Iterator
 from typing import Any
@@ -15,6 +16,7 @@ from paceline.torch.model.encoding import decode, encode, require_readable
 from paceline.torch.state.course import Course
 
 _CURSOR_BYTES, _TAG_BYTES = 16 * 1024, 16
+_OWN = re.compile(rb"[0-9a-f]{16}x")  # A tag, and the first byte of zlib's.
 
 
 def is_stateful(batches: Any) -> bool:
@@ -95,7 +97,9 @@ class Stateful(Iterator[tuple[Any, bytes]]):
             logging.getLogger("paceline").warning(note, self._rank, self._place)
             return
         # Both are read before a write, which fails if a rollback has come between them.
-        saved, cursor = records.get(self._state), self._worker.cursor or b""
+        if (saved := records.get(self._state)) is None:
+            self._require_no_other_cursor()
+        cursor = self._worker.cursor or b""
         if (saved := self._take_cursor(cursor).get(self._state, saved)) is None:
             records.put(self._state, _as_text(first))
         else:
@@ -143,6 +147,16 @@ class Stateful(Iterator[tuple[Any, bytes]]):
             )
         records.put_once(self._in_run("ranks with sources"), self._ranks)
         records.put_once(self._in_run(f"worker with the sources of rank {self._rank}"), name)
+
+    def _require_no_other_cursor(self) -> None:
+        """The loop will overwrite it. A script that has read it has put its source there."""
+        bookmark = self._worker._bookmark
+        if not bookmark.is_used and (cursor := bookmark._saved_cursor()) and not _OWN.match(cursor):
+            raise InvalidArgument(
+                f"worker {self._worker.name!r} has saved steps up to cursor {cursor!r:.200}, and "
+                f"{self._label} would begin without it. For this launch, read worker.cursor and "
+                "put the source there, or only read it if the source has other data"
+            )
 
     def _has_begun_in_job(self) -> bool:
         found = self._records.get_each([self._holder, self._state])

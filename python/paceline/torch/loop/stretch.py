@@ -1,7 +1,10 @@
 """Moves a loop's schedulers to any position, from the state in which the loop found them."""
 
 from collections.abc import Sequence
+from math import inf
 from typing import Any, NamedTuple
+
+from torch.optim.lr_scheduler import OneCycleLR
 
 from paceline._errors import InvalidArgument
 from paceline.torch.loop.rates import Options, Rates, are_close
@@ -23,6 +26,8 @@ class Stretch:
         held = [it for each in driven for it in family_of(each)]
         self._still = [(it, count_of(it)) for it in rates.schedulers() if it not in held]
         self._first = self._before = self._here = self._take(0)
+        cycles = (it for it in driven if isinstance(it, OneCycleLR))  # They raise beyond their end.
+        self.length = min((it.total_steps - it.last_epoch for it in cycles), default=inf)
 
     @property
     def position(self) -> int:

@@ -35,6 +35,11 @@ def take_over(inner: torch.optim.Optimizer) -> None:
     vars(inner)["_opt_called"] = True  # Schedulers warn without it.
 
 
+def is_taken_over(value: Any) -> bool:
+    is_optimizer = isinstance(value, torch.optim.Optimizer)
+    return is_optimizer and _refuse in getattr(value, "_optimizer_step_pre_hooks", {}).values()
+
+
 def has_pre_hooks(inner: Sequence[torch.optim.Optimizer]) -> bool:
     own = (hook for each in inner for hook in each._optimizer_step_pre_hooks.values())
     return bool(_global_optimizer_pre_hooks) or any(hook is not _refuse for hook in own)

@@ -36,11 +36,14 @@ Epochs:
   `verdicts of EPOCHS` †: Each kind of verdict that a worker has brought to the latest epoch, and
       the last refusal of one.
   `newcomer to EPOCHS` †: A random number, which each worker draws as it enters them.
+  `rank N gone from EPOCHS` †: The session of a rank that has left them, and has then closed.
 Loops and rates:
   `settings of NAME` †: The rates, scheduler settings and `clip_norm` that a loop or epochs began
       with. Of `the schedule` it has `workers`, and of `the count of NAME` the size of a step.
   `steps of COUNT before the schedule` †, `steps at the end of PLACE` †: The steps that earlier runs
       had taken, and those at the end of a loop with `limit=` or over a named source.
+  `reach of the schedules` †, `rounds before LOOP` †: The furthest that a finished loop has moved
+      each kind of scheduler, and where a loop has found its own.
   `rate RATE`: That a group was made with this rate before any `paceline lr` replaced it.
   `limit of PASS in PLACE` †: Its `limit=`, and the pass's steps at which it ends.
   `state of SOURCE on rank N`, `end of SOURCE in PLACE on rank N` †: A stateful source's

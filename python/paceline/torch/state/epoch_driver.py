@@ -2,11 +2,14 @@
 
 import copy
 import logging
+import sys
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
-from paceline._errors import Error, InvalidArgument
+from paceline import _unsaved
+from paceline._errors import Error, InvalidArgument, RolledBack
 from paceline._pin import Pin
 from paceline._records import Records
 from paceline.torch.state import upgrade
@@ -25,6 +28,9 @@ class EpochDriver:
         self._trail, self._mirror, self._reads = order.trail, order.mirror, order.reads
         self.epochs: Epochs | None = None  # While the script is in them.
         self.staged = StagedEdits(order.mirror)
+        self.worker = records.worker
+        self._left: Epochs | None = None  # The latest that the script has left.
+        _unsaved.watch(self)
 
     def turns(self, terms: Terms, state: ScriptState) -> Turns:
         def call_within_timeout(call: Callable[..., Any], *arguments: Any) -> Any:
@@ -82,7 +88,7 @@ class EpochDriver:
             if not run.name:
                 upgrade.refuse_old_epochs(self._records, terms.name)
             run.require_same(name, state.rates.settings())
-        elif left.may_resume:  # As a restart does, from the epoch's top.
+        elif not callable(left.end):  # As a restart does, from the epoch's top.
             order.close_loop()
             self._reads.refresh()
             trail.open, trail.used = None, set(left.used)
@@ -108,23 +114,26 @@ class EpochDriver:
         acts = Acts(
             epochs.state.has_changed(entries),
             self.staged.names,
-            "break" if is_break else "stop" if epochs.is_stopped else "",
+            "stop" if epochs.is_stopped else "break" if is_break else "",
         )
         return Verdict(acts, entries, self.staged.changes)
 
     def _leave(
         self, epochs: Epochs, terms: Terms, is_in_script: bool, used: frozenset[str]
     ) -> None:
-        """It waits for nothing. An error looks like a break, so only going on ends the epochs."""
-        end: Callable[[], None] | Error
+        """It waits for nothing. An error looks like a break, so leaving ends nothing by itself."""
+        verdict = None
+        end: Callable[[], None] | Error = InvalidArgument(
+            f"the script has left {epochs.label} by `break` or by an error, so a restart would go "
+            "on in it. Only the same epochs() may follow. To end them early and train on, call "
+            "optimizer.stop_job() in that epoch, after its loops"
+        )
         try:
             self._order.close_loop()
-            if not is_in_script or self._trail.open is not None:
-                raise InvalidArgument(
-                    f"the script has left {epochs.label} before its end, so a restart would go on "
-                    "in it. Only the same epochs() may follow. To end them, `break` after the loop"
-                )
-            end = partial(self._end_early, epochs, terms, self._verdict(epochs, True))
+            if is_in_script and self._trail.open is None:
+                verdict = self._verdict(epochs, True)
+                if epochs.is_stopped or not self._order.run.resume:
+                    end = partial(self._end_early, epochs, terms, verdict)
         except Error as error:
             end = copy.copy(error)  # Less its traceback, which holds the script's frames.
         if self.staged.names and is_in_script:
@@ -134,16 +143,26 @@ class EpochDriver:
             )
             logging.getLogger("paceline").error("%s", end)
             self._reads.bar(end, is_unsaved=True)
-        elif callable(end) or self._trail.open is not None:  # Else it may hold a refused change.
+        elif (
+            verdict is not None or self._trail.open is not None
+        ):  # Else it may hold a refused change.
             self._reads.watch()
-        may_resume = not is_in_script or self._trail.open is not None
-        self._trail.left = Left(epochs.name, end, may_resume, used)
+        self._trail.left = Left(epochs.name, end, used)
+        self._left = epochs if is_in_script else None
+
+    def settle(self, is_leaving: bool, timeout: float | None) -> None:
+        """A rank that ends well, and not amid an error, will not come back to its epochs."""
+        left, ends_well = self._left, is_leaving and sys.exc_info()[1] is None
+        if left is not None and self._trail.left is not None and ends_well:
+            with suppress(RolledBack), self._records.within(timeout):
+                left.note_gone()
+            self._left = None
 
     def _end_early(self, epochs: Epochs, terms: Terms, verdict: Verdict) -> None:
         self._order.rollbacks.follow()
         if not epochs.is_ended:
             epochs.commit(verdict)
-            epochs.load(verdict.acts)
+            epochs.load(verdict.acts, keeps_state=True)
         self._come_through(epochs, terms)
 
     def _come_through(self, epochs: Epochs, terms: Terms) -> None:

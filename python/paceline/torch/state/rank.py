@@ -24,6 +24,11 @@ def owner_of(records: Records, rank: int | None) -> str:
     return f"worker {records.worker.name}" if records.worker._is_named else "a nameless worker"
 
 
+def holder_of(records: Records, rank: int) -> object:
+    """The session that has last taken that rank."""
+    return records.get(Claim(records, f"rank {rank}").record)
+
+
 class Seat:
     """A rank is one connected worker's."""
 

@@ -282,7 +282,7 @@ class Run:
 
 
 def _require_same(name: str, settings: dict[str, Any], first: dict[str, Any]) -> None:
-    if other := [key for key in first | settings if first.get(key) != settings.get(key)]:
+    if other := [key for key in first if first.get(key) != settings.get(key)]:
         raise InvalidArgument(
             f"{name} began with {other[0]} {first.get(other[0])}, and this worker has "
             f"{settings.get(other[0])}. To go on, launch it as it began, and change the rate "

@@ -15,8 +15,7 @@ class Left(NamedTuple):
     """Epochs that the script has left. An error looks like a break, so the job has not heard."""
 
     name: str
-    end: Callable[[], None] | Error  # What ends them in the job, or why the script cannot go on.
-    may_resume: bool  # They were left amid a loop or a wait, so not for good.
+    end: Callable[[], None] | Error  # What ends them in the job, or why only they may follow.
     used: frozenset[str]  # The trail's, as that epoch began.
 
 

@@ -1,0 +1,82 @@
+"""How far a run's loops have moved its schedulers, since a launch need not have all of those loops.
+
+A daily script has only that day's pass. See journal/schedules-through-launches.md.
+"""
+
+import logging
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
+
+from paceline._conditions import Atom
+from paceline._errors import InvalidArgument
+from paceline.torch.loop.rates import Rates
+from paceline.torch.loop.stretch import Stretch
+from paceline.torch.state import upgrade
+from paceline.torch.state.course import Course
+
+
+class Reach:
+    """Schedulers are known by the settings that they were made with. Each count is in rounds."""
+
+    def __init__(self, rates: Rates, course: Course) -> None:
+        self._rates, self._course = rates, course
+        self._record = course.in_run("reach of the schedules")
+        self._kind, self._first = "", 0  # The latest loop's schedulers, and where it found them.
+
+    def begin_loop(
+        self, name: str, driven: Sequence[Any], is_new: bool
+    ) -> list[Callable[[], object]]:
+        """Moves them past the loops that this launch lacks. Gives what precedes the first push.
+
+        A loop `is_new` unless it goes on in a count that this launch has had.
+        """
+        rates, course, writes = self._rates, self._course, []
+        self._kind = rates.kind_of(driven) if driven and course.resume else ""
+        self._first = rates.rounds.get(self._kind, 0)
+        if self._kind and is_new:
+            record = course.in_run(f"rounds before {name}")
+            reach = course.records.get(self._record) or {}  # First, since others may be further.
+            if not reach and course.run:
+                upgrade.refuse_old_schedule_name(course.records, course.run, course.in_run)
+            if (first := course.records.get(record) if reach else None) is None:
+                self._require_known(reach)
+                first = max(reach.get(self._kind, 0), self._first)
+            if first > self._first:
+                Stretch(rates, driven).go_to(first - self._first)
+                rates.note_moved(driven)
+                self._first = rates.rounds[self._kind] = first
+                note = "the schedule goes on at position %d, where earlier launches have left it"
+                logging.getLogger("paceline").warning(note, first)
+            writes.append(partial(course.records.put_once, record, first))
+        return [*writes]
+
+    def note(self, position: int) -> None:
+        """Where the latest loop has left them, counted from its beginning."""
+        if self._kind:
+            self._rates.rounds[self._kind] = self._first + position
+
+    def end_loop(self) -> None:
+        records, kind = self._course.records, self._kind
+
+        def plan() -> list[Atom]:
+            reach, rounds = records.get(self._record) or {}, self._rates.rounds.get(kind, 0)
+            is_further = rounds > reach.get(kind, 0)
+            return records.atoms(self._record, reach | {kind: rounds}) if is_further else []
+
+        if kind:
+            records.change([self._record], plan)
+
+    def _require_known(self, reach: dict[str, int]) -> None:
+        """The unnamed run may have several scripts, each with a schedule of its own."""
+        if (
+            self._course.run
+            and self._kind not in reach
+            and reach.keys() - self._rates.rounds.keys()
+        ):
+            raise InvalidArgument(
+                f"earlier launches of run {self._course.run!r} have moved a scheduler with other "
+                "rates or settings. To go on in that schedule, make it as they did, and change the "
+                "rate with `paceline lr`. To begin this one at 0, give a new name as "
+                "Optimizer(..., run=)"
+            )
