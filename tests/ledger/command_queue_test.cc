@@ -91,6 +91,21 @@ class Uploads : public Commands {
   uint64_t id_ = 0;
 };
 
+TEST_F(Commands, NoBeatIsLargerThanAReceiverTakes) {
+  const auto submit = [&](size_t bytes) {
+    pb::Command command;
+    command.mutable_restore()->add_positions()->set_cursor(std::string(bytes, 'c'));
+    return Submit(command).id;
+  };
+  EXPECT_THAT(commands_.TakeOutcome(submit(kMaxCommandBytes)).value().error(),
+              testing::HasSubstr("60 MB at most"));
+  const uint64_t first = submit(kMaxCommandBytes / 2);
+  const uint64_t second = submit(kMaxCommandBytes / 2);
+  EXPECT_EQ(Beat().commands_size(), 1);
+  Commit(first);
+  EXPECT_EQ(Beat().commands(0).sequence(), second);
+}
+
 TEST_F(Commands, ARepeatTakesUpTheWriteThatTimedOut) {
   const Call first = Assign("rows");
   TimeOut(first);

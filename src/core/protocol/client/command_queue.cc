@@ -1,5 +1,7 @@
 #include "core/protocol/client/command_queue.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "core/base/hash.h"
@@ -32,6 +34,13 @@ bool MayHaveApplied(const pb::Outcome& outcome) {
 
 }  // namespace
 
+std::string CommandSizeError(const pb::Command& command) {
+  const size_t bytes = command.ByteSizeLong();
+  if (bytes <= kMaxCommandBytes) return "";
+  return fmt::format("the command would take {} MB, and a job accepts {} MB at most", bytes >> 20,
+                     kMaxCommandBytes >> 20);
+}
+
 bool IsWrite(const pb::Command& command) {
   return !command.has_barrier() && !command.has_pin() && !command.has_join_pass() &&
          !command.has_restore();
@@ -51,6 +60,7 @@ uint64_t CommandQueue::Submit(pb::Command command, std::vector<Payload> upload,
                               uint64_t fingerprint, Version undone_at) {
   if (RepeatsAbandoned(command, fingerprint, undone_at))
     return std::exchange(abandoned_, std::nullopt).value().id;
+  if (RefuseIfTooLarge(last_sequence_ + 1, command)) return ++last_sequence_;
   const bool is_write = IsWrite(command);
   if (is_write) Supersede();
   command.set_session(job_.session);
@@ -62,6 +72,14 @@ uint64_t CommandQueue::Submit(pb::Command command, std::vector<Payload> upload,
     Start(std::move(pending));
   }
   return last_sequence_;
+}
+
+bool CommandQueue::RefuseIfTooLarge(uint64_t id, const pb::Command& command) {
+  std::string error = CommandSizeError(command);
+  if (error.empty()) return false;
+  outcomes_[id].set_version(job_.ledger.version());
+  outcomes_[id].set_error(std::move(error));
+  return true;
 }
 
 bool CommandQueue::RepeatsAbandoned(const pb::Command& command, uint64_t fingerprint,
@@ -200,6 +218,7 @@ bool CommandQueue::AdvanceLookups() {
     if (auto pass = pending.lookup->Found<pb::PassRecord>(join.name())) {
       *join.mutable_recalled() = *std::move(pass);
     }
+    if (RefuseIfTooLarge(pending.id, pending.command)) continue;
     // The ledger may hold an outcome under the old number.
     pending.command.set_sequence(++last_sequence_);
     pending_[last_sequence_] = {pending.id, std::move(pending.command)};
@@ -227,12 +246,15 @@ void CommandQueue::OnReceipts() {
 
 void CommandQueue::FillBeat(pb::ClientBeat& beat) {
   bool follows_unwanted = false;
+  size_t bytes = 0;
   for (auto& [sequence, pending] : pending_) {
     pb::Command& command = pending.command;
     // Each snapshot that is offered and then abandoned leaves a release behind.
     if (follows_unwanted && TakesSnapshot(command) && command.seen_version() == 0) continue;
     follows_unwanted = follows_unwanted || pending.unwanted;
     if (command.has_upload() && !stager_.Staged({job_.session, sequence})) continue;
+    bytes += command.ByteSizeLong();
+    if (bytes > kMaxCommandBytes && !beat.commands().empty()) return;
     if (command.seen_version() == 0 || IsRepeatable(command)) {
       command.set_seen_version(job_.ledger.version());
     }

@@ -10,6 +10,11 @@
 
 namespace paceline {
 
+// Of one command, and of all that one beat carries. A receiver takes a few megabytes more.
+constexpr size_t kMaxCommandBytes = size_t{60} << 20;
+// Empty if a beat can carry it.
+std::string CommandSizeError(const pb::Command& command);
+
 // A write waits for every earlier one whose caller has given up, so each caller's run in order.
 // Other commands commute, or their senders order them.
 bool IsWrite(const pb::Command& command);
@@ -71,6 +76,7 @@ class CommandQueue {
   };
 
   bool RepeatsAbandoned(const pb::Command& command, uint64_t fingerprint, Version undone_at) const;
+  bool RefuseIfTooLarge(uint64_t id, const pb::Command& command);
   bool HasSupersededWrite() const;
   void Start(Pending pending);
 

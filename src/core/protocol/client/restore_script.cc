@@ -8,6 +8,7 @@
 #include <mutex>
 #include <set>
 
+#include "core/protocol/client/command_queue.h"
 #include "core/protocol/ledger/pass_queue.h"
 #include "core/protocol/ledger/settings.h"
 
@@ -15,6 +16,8 @@ namespace paceline {
 namespace {
 
 constexpr int kRecordsInCommand = 256;
+// Of the first command, unless what cannot go to the archive is more.
+constexpr size_t kBytesInCommand = kMaxCommandBytes * 2 / 3;
 
 pb::WorkerRecord PositionOf(const pb::WorkerRecord& worker) {
   pb::WorkerRecord position;
@@ -73,6 +76,28 @@ uint64_t MoveOldest(google::protobuf::RepeatedPtrField<Record>& records, int kep
   return moved;
 }
 
+// Likewise, of the passes that so many bytes do not hold. The newest stay, and first those with
+// items left, since a rollback compares them with the job's.
+uint64_t MoveLarge(google::protobuf::RepeatedPtrField<pb::PassRecord>& passes, size_t room,
+                   std::vector<ArchiveEntry>& entries) {
+  std::set<int, std::greater<>> moved;
+  for (const bool is_finished : {false, true}) {
+    for (int place = passes.size(); place-- > 0;) {
+      if (passes[place].unclaimed().empty() != is_finished) continue;
+      if (const size_t bytes = passes[place].ByteSizeLong(); bytes <= room) {
+        room -= bytes;
+      } else {
+        moved.insert(place);
+      }
+    }
+  }
+  for (const int place : moved) {
+    entries.push_back(EntryOf(passes[place]));
+    passes.DeleteSubrange(place, 1);
+  }
+  return moved.size();
+}
+
 // Finds what a checkpoint holds of some names, in its ledger or among its archive's rows.
 class PositionFinder {
  public:
@@ -97,7 +122,7 @@ class PositionFinder {
     }
   }
 
-  void Fill(const pb::LedgerState& saved, pb::Command::Restore& finish) && {
+  std::vector<pb::WorkerRecord> Finish(const pb::LedgerState& saved) && {
     std::map<std::string, pb::WorkerRecord> latest;
     for (const auto& [key, floats] : rows_) {
       const std::optional<std::string> record = floats.empty() ? std::nullopt : RecordIn(floats);
@@ -108,9 +133,11 @@ class PositionFinder {
     }
     for (const pb::WorkerRecord& worker : saved.workers())
       latest[worker.name()] = PositionOf(worker);
+    std::vector<pb::WorkerRecord> positions;
     for (auto& [name, position] : latest) {
-      if (names_.contains(name)) *finish.add_positions() = std::move(position);
+      if (names_.contains(name)) positions.push_back(std::move(position));
     }
+    return positions;
   }
 
  private:
@@ -182,6 +209,7 @@ RestoreScript::RestoreScript(Source source, Target target)
   saved.clear_events();
   saved.clear_outcomes();
   saved.clear_ended_members();
+  saved.clear_undone_files();
   EndMemberships(saved, target_.replace);
   // A rollback keeps the job's own records of workers, which tell each what became of its steps.
   const int workers_kept = target_.replace ? 0 : std::min(PutCursorsLast(saved), kRecordsInCommand);
@@ -189,6 +217,15 @@ RestoreScript::RestoreScript(Source source, Target target)
                              MoveOldest(*saved.mutable_workers(), workers_kept, overflow_));
   saved.set_archived_passes(saved.archived_passes() +
                             MoveOldest(*saved.mutable_passes(), kRecordsInCommand, overflow_));
+  size_t rest = first_.ByteSizeLong();
+  for (const pb::PassRecord& pass : saved.passes()) rest -= pass.GetCachedSize();
+  const size_t room = kBytesInCommand - std::min(rest, kBytesInCommand);
+  saved.set_archived_passes(saved.archived_passes() +
+                            MoveLarge(*saved.mutable_passes(), room, overflow_));
+}
+
+std::string RestoreScript::SizeError(const pb::LedgerState& ledger) {
+  return CommandSizeError(RestoreScript({.ledger = ledger}, {}).first_command());
 }
 
 void RestoreScript::SendTheRest(const pb::Outcome& begun, const Sink& sink) const {
@@ -226,10 +263,16 @@ void RestoreScript::SendTheRest(const pb::Outcome& begun, const Sink& sink) cons
   tables.Flush();
   for (const ArchiveEntry& entry : overflow_) AddRows(entry, archive.WithCapacity());
   archive.Flush();
+  for (pb::WorkerRecord& position : std::move(positions).Finish(source_.ledger)) {
+    if (command.restore().positions_size() == kRecordsInCommand) {
+      sink.send(command, {});
+      command.mutable_restore()->clear_positions();
+    }
+    *command.mutable_restore()->add_positions() = std::move(position);
+  }
   sink.settle();
 
   command.mutable_restore()->set_finish(true);
-  std::move(positions).Fill(source_.ledger, *command.mutable_restore());
   sink.send(std::move(command), {});
   sink.settle();
 }

@@ -36,6 +36,8 @@ class RestoreScript {
   };
 
   RestoreScript(Source source, Target target);
+  // Empty if a checkpoint with this ledger could be sent to a job.
+  static std::string SizeError(const pb::LedgerState& ledger);
 
   const pb::Command& first_command() const { return first_; }
   // Takes the outcome of the first.

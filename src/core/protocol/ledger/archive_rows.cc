@@ -9,15 +9,23 @@ namespace paceline {
 namespace {
 
 constexpr uint32_t kDim = 32;
-// Each float is a whole number below 2^24, which is exact and passes the checks of an upload.
+// Each is a whole number below 2^24, which is exact and passes the checks of an upload.
 constexpr size_t kBytesPerFloat = 3;
 constexpr uint32_t kWordLimit = 1 << 24;
+constexpr uint32_t kLengthLimit = uint32_t{1} << 31;  // That of any protobuf message.
 constexpr size_t kHeaderFloats = 2;
 
 enum Seed : uint8_t { kWorkerSeed = 1, kPassSeed, kDefaultNameSeed };
 
 uint32_t WordIn(float value) {
   return value >= 0 && value < kWordLimit ? static_cast<uint32_t>(value) : 0;
+}
+
+// A float rounds a length past 2^24, and only the checksum then tells which it was.
+std::pair<size_t, size_t> LengthsIn(float value) {
+  if (value < kWordLimit || !(value < kLengthLimit)) return {WordIn(value), WordIn(value)};
+  const auto length = static_cast<size_t>(value);
+  return {length - length / kWordLimit, length + length / kWordLimit};
 }
 
 uint32_t ChecksumOf(std::string_view record) { return HashOf(record) % kWordLimit; }
@@ -88,16 +96,22 @@ void WriteArchive(const std::optional<std::vector<ArchiveEntry>>& entries, Shard
 
 size_t RowsOfEntry(const ArchiveEntry& entry) { return RowsFor(entry.record.size()); }
 
-size_t RowsOfEntry(std::span<const float> first_row) { return RowsFor(WordIn(first_row[0])); }
+size_t RowsOfEntry(std::span<const float> first_row) {
+  return RowsFor(LengthsIn(first_row[0]).second);
+}
 
 std::optional<std::string> RecordIn(std::span<const float> rows) {
-  std::string record(WordIn(rows[0]), '\0');
-  if (record.empty() || rows.size() < RowsFor(record.size()) * kDim) return std::nullopt;
+  const auto [least, most] = LengthsIn(rows[0]);
+  if (least == 0 || rows.size() < RowsFor(least) * kDim) return std::nullopt;
+  std::string record(std::min(most, (rows.size() - kHeaderFloats) * kBytesPerFloat), '\0');
   for (size_t i = 0; i < record.size(); ++i) {
     const uint32_t word = WordIn(rows[kHeaderFloats + i / kBytesPerFloat]);
     record[i] = static_cast<char>(word >> (8 * (i % kBytesPerFloat)));
   }
-  return ChecksumOf(record) == WordIn(rows[1]) ? std::optional(record) : std::nullopt;
+  for (; record.size() >= least; record.pop_back()) {
+    if (ChecksumOf(record) == WordIn(rows[1])) return record;
+  }
+  return std::nullopt;
 }
 
 }  // namespace paceline

@@ -188,8 +188,8 @@ void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
     }
   }
   if (restore.archive()) VoidLookups(effect);
-  if (!restore.finish()) return;
   for (const pb::WorkerRecord& position : restore.positions()) RestorePosition(position);
+  if (!restore.finish()) return;
   if (replacing()) NoteRollback();
   state_.clear_restoring();
   state_.clear_replacing();
