@@ -58,6 +58,21 @@ void KeyCounts::Merge(const Section& section) {
   for (size_t i = 0; i < section.rows; ++i) Raise(section.keys[i], CountIn(section.values[i]));
 }
 
+void KeyCounts::Absorb(KeyCounts other) {
+  if (!sketch_ && other.exact_keys() > exact_keys()) exact_.swap(other.exact_);
+  while (other.exact_keys() > 0) {
+    const Slot last = other.exact_keys() - 1;
+    Raise(other.exact_->Key(last), CountIn(*other.exact_->Row(last)));
+    other.exact_->Erase(last);
+  }
+  std::vector<PieceMaker> sketch;
+  other.Freeze({.table = table_}, sketch);
+  for (const PieceMaker& make : sketch) {
+    const Payload piece = make();
+    for (const Section& section : DecodeSlice(piece)) Merge(section);
+  }
+}
+
 size_t KeyCounts::bytes() const {
   if (sketch_) return CountSketch::kBytes;
   return exact_ ? exact_->bytes() : 0;

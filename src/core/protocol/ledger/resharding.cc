@@ -6,6 +6,7 @@
 
 #include "core/protocol/ledger/fault.h"
 #include "core/protocol/ledger/ledger.h"
+#include "core/protocol/ledger/max_rows.h"
 #include "core/protocol/ledger/pins.h"
 #include "core/protocol/ledger/tables.h"
 
@@ -46,8 +47,8 @@ std::string ReshardError(const pb::LedgerState& state, uint64_t table_bytes,
   std::vector<uint64_t> dense_on(shards);
   for (const pb::TableRecord& table : state.tables()) {
     if (IsDropped(table)) continue;
-    if (std::string error = MaxRowsError(table.spec(), shards, capacity_bytes); !error.empty())
-      return error;
+    std::string error = MaxRowsError(table.spec(), state, shards, capacity_bytes);
+    if (!error.empty()) return error;
     for (uint32_t shard = 0; shard < shards; ++shard) {
       const uint64_t bytes = DenseBytesOn(table.spec(), {shard, shards});
       dense += bytes;

@@ -24,7 +24,5 @@ uint64_t DenseBytesPerShard(const pb::TableSpec& spec, uint32_t shards);
 uint64_t DenseBytesOn(const pb::TableSpec& spec, ShardIndex shard);
 // What a dense table's rounds take on each shard: a slice that arrives, and the sum.
 uint64_t DenseRoundBytes(const pb::TableSpec& spec, uint32_t shards);
-// A table that would fill a shard before it reached its `max_rows` would never evict.
-std::string MaxRowsError(const pb::TableSpec& spec, uint32_t shards, uint64_t capacity_bytes);
 
 }  // namespace paceline
