@@ -68,7 +68,7 @@ void FrozenRows::Visit(size_t batch,
 
 size_t FrozenRows::copied_bytes() const {
   const std::scoped_lock lock(mutex_);
-  return copies_.bytes();
+  return copies_.bytes() + copies_.size() * sizeof(Copy) * 3 / 2;  // Those lists double.
 }
 
 }  // namespace paceline

@@ -9,14 +9,11 @@
 #include "paceline/errors.h"
 
 namespace paceline {
-namespace {
 
 bool CountsSteps(const pb::TableSpec& spec) {
   return AdmitsByCount(spec) || spec.max_rows() > 0 ||
          (spec.dim() != 0 && StateOf(spec.optimizer()).by_share);
 }
-
-}  // namespace
 
 struct Summer::Sum {
   std::pair<TableId, uint32_t> place;
@@ -113,6 +110,20 @@ size_t Summer::bytes() const {
   size_t bytes = 0;
   for (const Sum* sum : touched_) bytes += sum->dense.bytes() + sum->sparse.bytes();
   return bytes;
+}
+
+std::vector<SectionHeader> Summer::SparseRows() const {
+  std::vector<SectionHeader> headers;
+  for (const Sum* sum : touched_) {
+    const auto [is_dense, dim] = sum->shape;
+    if (is_dense) continue;
+    const size_t rows = sum->sparse.bytes() / (sizeof(uint64_t) + dim * sizeof(float));
+    headers.push_back({.table = sum->place.first,
+                       .shape = dim,
+                       .rows = static_cast<uint32_t>(rows),
+                       .width = dim});
+  }
+  return headers;
 }
 
 Payload Summer::Finish() {

@@ -14,7 +14,9 @@
 
 namespace paceline {
 
-// The tables that must know how many steps pushed to a row: all of them, or those in these slices.
+// Whether the table must know how many steps pushed to a row.
+bool CountsSteps(const pb::TableSpec& spec);
+// All such tables, or those in these slices.
 std::set<TableId> CountedTables(const Catalog& catalog);
 std::set<TableId> CountedTables(std::span<const Payload> slices, const Catalog& catalog);
 
@@ -33,6 +35,8 @@ class Summer {
   Payload Finish();
   // Of the sum's keys and values so far.
   size_t bytes() const;
+  // Its sparse rows so far, as one header for each table.
+  std::vector<SectionHeader> SparseRows() const;
 
  private:
   struct Sum;

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <fstream>
 
-#include "core/base/block_pool.h"
 #include "core/base/host_name.h"
 #include "core/protocol/wire/capacity.h"
 #include "runtime/config/cgroup.h"
@@ -20,26 +19,8 @@ namespace fs = std::filesystem;
 // The other half is for staged slices, and for the old rows that a snapshot keeps.
 constexpr uint64_t kMemoryPerTableByte = 2;
 constexpr uint64_t kMemoryPerStagedByte = 4;
-// Left for what comes without asking: a round from a peer, and the rows that it adds or has copied.
-constexpr int64_t kMemoryPerSpareByte = 8;
 // The log is dropped in whole segments.
 constexpr uint64_t kDiskReserve = 2 * FolderDisk::kSegmentBytes;
-
-uint64_t Memory(const Job& job, const ServerSpec& spec) {
-  if (job.resources.memory_bytes > 0) return job.resources.memory_bytes;
-  const uint64_t machine = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  const uint64_t neighbours = ServersOnHost(job, spec);
-  const uint64_t group = CgroupMemoryLimit().value_or(machine);
-  return job.IsLocal() || job.resources.shared_cgroup ? std::min(machine, group) / neighbours
-                                                      : std::min(machine / neighbours, group);
-}
-
-int64_t ResidentBytes() {
-  int64_t mapped_pages = 0;
-  int64_t resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
-  return resident_pages * sysconf(_SC_PAGESIZE);
-}
 
 // Where the folder is, or will be once its server has started.
 dev_t DeviceOf(fs::path folder) {
@@ -71,6 +52,22 @@ uint64_t DiskSpace(const fs::path& folder, size_t sharers) {
 
 }  // namespace
 
+uint64_t MemoryOf(const Job& job, const ServerSpec& spec) {
+  if (job.resources.memory_bytes > 0) return job.resources.memory_bytes;
+  const uint64_t machine = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  const uint64_t neighbours = ServersOnHost(job, spec);
+  const uint64_t group = CgroupMemoryLimit().value_or(machine);
+  return job.IsLocal() || job.resources.shared_cgroup ? std::min(machine, group) / neighbours
+                                                      : std::min(machine / neighbours, group);
+}
+
+int64_t ResidentBytes() {
+  int64_t mapped_pages = 0;
+  int64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  return resident_pages * sysconf(_SC_PAGESIZE);
+}
+
 size_t ServersOnHost(const Job& job, const ServerSpec& spec) {
   return std::ranges::count_if(job.servers, [&](const ServerSpec& server) {
     return OnOneHost(server.address, spec.address);
@@ -78,14 +75,7 @@ size_t ServersOnHost(const Job& job, const ServerSpec& spec) {
 }
 
 size_t StagingBytes(const Job& job, const ServerSpec& spec) {
-  return Memory(job, spec) / kMemoryPerStagedByte;
-}
-
-void LimitBuffers(const Job& job, const ServerSpec& spec) {
-  BlockPool& pool = BlockPool::OfProcess();
-  const auto memory = static_cast<int64_t>(Memory(job, spec));
-  const int64_t rest = std::max<int64_t>(ResidentBytes() - pool.backed_bytes(), 0);
-  pool.SetCeiling(memory - memory / kMemoryPerSpareByte - rest);
+  return MemoryOf(job, spec) / kMemoryPerStagedByte;
 }
 
 CapacityGauge::CapacityGauge(const Job& job, const ServerSpec& spec)
@@ -93,7 +83,7 @@ CapacityGauge::CapacityGauge(const Job& job, const ServerSpec& spec)
 
 pb::Capacity CapacityGauge::Measure() const {
   pb::Capacity capacity;
-  capacity.set_memory(Memory(job_, spec_) / kMemoryPerTableByte);
+  capacity.set_memory(MemoryOf(job_, spec_) / kMemoryPerTableByte);
   const uint64_t disk = DiskSpace(spec_.data_dir, servers_on_disk_);
   capacity.set_disk((disk - std::min(disk / 2, kDiskReserve)) / kDiskPerTableByte);
   return capacity;

@@ -7,12 +7,11 @@ namespace paceline {
 
 // Counts this one too.
 size_t ServersOnHost(const Job& job, const ServerSpec& spec);
+// Its `memory_mb`, or else its share of the host's.
+uint64_t MemoryOf(const Job& job, const ServerSpec& spec);
+int64_t ResidentBytes();
 // How much of its memory a server may fill with pushes that are arriving or staged.
 size_t StagingBytes(const Job& job, const ServerSpec& spec);
-
-// Sets the ceiling of the process's buffers, which hold its tables too, to what the rest of the
-// process leaves of the server's memory. That rest changes slowly, so call it about once a second.
-void LimitBuffers(const Job& job, const ServerSpec& spec);
 
 // How large a server's tables may grow, given its share of the host's memory and of its disk.
 class CapacityGauge {

@@ -121,6 +121,13 @@ uint64_t FolderDisk::StoredBytes() const {
   return bytes;
 }
 
+bool FolderDisk::IsOfEarlierRelease() const {
+  return std::ranges::none_of(log_.SegmentFiles(), [](const fs::path& file) {
+    const std::optional<FileHeader> header = RecordReader(file).ReadHeader();
+    return header && header->version == kStorageFormat.version;
+  });
+}
+
 void FolderDisk::ReadLog(const std::function<void(Payload)>& visit) {
   log_.Recover([&](Payload record) {
     loaded_bytes_ += SizeOf(record);

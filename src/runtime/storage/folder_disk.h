@@ -36,7 +36,9 @@ class FolderDisk final : public Disk {
   Log::Span segments() const { return log_.span(); }
   // What ReadSnapshot and ReadLog have to read, about.
   uint64_t StoredBytes() const;
-  // How much of it they have read. Any thread may ask.
+  // Whether an earlier release was the last to write to the log.
+  bool IsOfEarlierRelease() const;
+  // How many of its bytes they have read. Any thread may ask.
   uint64_t loaded_bytes() const { return loaded_bytes_; }
 
   void Append(Version version, const Payload& record) override { log_.Append(version, record); }

@@ -11,6 +11,7 @@
 #include "core/protocol/client/step_parts.h"
 #include "core/protocol/flow/flow_window.h"
 #include "core/protocol/flow/rank.h"
+#include "core/protocol/flow/round_cost.h"
 #include "core/protocol/host.h"
 
 namespace paceline {
@@ -74,6 +75,7 @@ class Stager {
 
     Payload slice;     // Empty if the shard is untouched.
     size_t bytes = 0;  // In the primary's memory.
+    RoundCost cost;    // Only of a large one.
     bool needs_turn = false;
     State state = State::kStaged;
     bool put_off = false;        // The primary has answered, but cannot take it yet.

@@ -13,6 +13,8 @@ namespace paceline {
 namespace {
 
 constexpr int kMostSetbacks = 8;
+// After so many, the job is held for a whole copy, since training is what fills the memory.
+constexpr int kLossesBeforeHold = 2;
 
 }  // namespace
 
@@ -37,6 +39,10 @@ void Resharder::OnFilled(Peer from, const pb::Filled& filled) {
   if (filled.shard() != server.shard.index || filled.shards() != server.shard.count ||
       filled.node().layout() != tip_.state().resharding().layout().number()) {
     return next_.set_reshard_failure(server.name + " has another job file than the command had");
+  }
+  // What has arrived must still be written, which may take longer than it did to fetch.
+  if (holds() && losses_ >= kLossesBeforeHold && filled.bytes() > server.filled.bytes()) {
+    held_until_ = host_.Now() + std::max(timing::kLeastHold, 2 * (host_.Now() - copied_at_));
   }
   server.filled = filled;
   server.heard = host_.Now();
@@ -90,11 +96,12 @@ void Resharder::Plan() {
 
   if (FindFailed(pb::Filled::TOO_MANY_CHANGES)) {
     OnSetback("the changes did not fit the new servers' memory");
+    ++losses_;
     return PlanCopy(/*whole=*/true, /*is_last=*/true);
   }
   if (const Server* server = FindFailed(pb::Filled::LOST)) {
     OnSetback(server->name + " or its sources had restarted, or lacked the memory for it");
-    return PlanCopy(/*whole=*/true, /*is_last=*/false);
+    return PlanCopy(/*whole=*/true, /*is_last=*/++losses_ >= kLossesBeforeHold);
   }
   if (!AllHaveCopy() || FindSilent(timing::kSilenceInHold) || !HasRoom()) return;
   if (holds()) return next_.set_fence(true);
@@ -151,7 +158,7 @@ void Resharder::OnCommit(const pb::Manifest& manifest) {
     servers_.clear();
     next_.Clear();
     last_copy_.reset();
-    setbacks_ = 0;
+    setbacks_ = losses_ = 0;
   }
   if (!manifest.has_copy()) return;
   copied_at_ = host_.Now();
@@ -193,8 +200,9 @@ std::string Resharder::Progress() const {
   uint64_t bytes = 0;
   for (const auto& [peer, server] : servers_)
     bytes += server.filled.asked() == copy().round() ? server.filled.bytes() : 0;
-  return fmt::format("copy {}, of {}: {} MB so far", resharding.copies(),
+  return fmt::format("copy {}, of {}{}: {} MB so far", resharding.copies(),
                      copy().since() == 0 ? "all rows" : "the changes",
+                     copy().since() == 0 && holds() ? ", while the training waits" : "",
                      bytes / resharding.layout().shards(0).replicas_size() >> 20);
 }
 

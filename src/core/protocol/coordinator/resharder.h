@@ -61,6 +61,7 @@ class Resharder {
   Duration longest_copy_{};
   std::optional<Time> held_until_;
   int setbacks_ = 0;
+  int losses_ = 0;       // Of those, the ones that may be for want of memory.
   std::string setback_;  // The latest.
 };
 

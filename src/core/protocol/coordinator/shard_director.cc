@@ -282,6 +282,15 @@ std::vector<std::string> ShardDirector::Warnings() const {
   }
   for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
     for (const ReplicaRoster::Slot& slot : roster_.slots(shard)) {
+      if (const auto cause = slot.beat.waits_for();
+          cause != pb::ReplicaBeat::NOTHING && roster_.Reachable(slot)) {
+        warnings.push_back(fmt::format(
+            "{} holds its rounds back until it has {}, since it lacks the memory for both",
+            slot.node.name(),
+            cause == pb::ReplicaBeat::SNAPSHOT  ? "written a snapshot"
+            : cause == pb::ReplicaBeat::REBUILD ? "sent its tables to a peer"
+                                                : "sent a checkpoint"));
+      }
       if (!slot.stalls() || !roster_.Reachable(slot)) continue;
       const bool by_disk = slot.beat.stall() == pb::ReplicaBeat::DISK;
       warnings.push_back(fmt::format("{} logs no rounds, since {}", slot.node.name(),

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include "core/model/rounding.h"
+#include "core/protocol/ledger/tables.h"
+#include "core/protocol/timing/staging.h"
 #include "core/protocol/wire/capacity.h"
 
 namespace paceline {
@@ -12,6 +14,14 @@ constexpr size_t kSlicesInSmallSum = 2;
 constexpr size_t kBytesPerKeptByte = 4;
 
 using State = TurnQueue::Turn::State;
+
+// A client may name any size.
+RoundCost CostIn(const pb::Stage& stage) {
+  constexpr uint64_t kMost = uint64_t{1} << 40;
+  if (IsSession(stage.source())) return {};
+  return {.scratch = std::min(stage.cost().memory(), kMost),
+          .disk = std::min(stage.cost().disk(), kMost)};
+}
 
 }  // namespace
 
@@ -40,7 +50,8 @@ void PushTurns::Answer(Peer to, const pb::Stage& stage, pb::Receipt::Result resu
                        const std::string& error, TableId crowded_table) {
   Message message = ReceiptFor(stage, result, error);
   message.envelope.mutable_receipt()->set_crowded_table(crowded_table);
-  if (result == pb::Receipt::FULL) message.envelope.mutable_receipt()->set_kept_bytes(KeptBytes());
+  if (result == pb::Receipt::FULL)
+    message.envelope.mutable_receipt()->set_kept_bytes(KeptBytesFor(stage));
   host_.Send(to, std::move(message));
 }
 
@@ -66,10 +77,16 @@ void PushTurns::OnStage(Sender from, Message message) {
   if (message.payload.empty()) return OnAsk(from.peer, std::move(message));
   const Turn* turn = turns_.Find(KeyOf(stage));
   const size_t bytes = WideSizeOf(message.payload);
-  if ((turn != nullptr && turn->state != State::kWaiting) ||
-      (!lacks_memory_ && HasMemoryFor(bytes, stage.priority().granted()))) {
+  if (turn != nullptr && turn->state != State::kWaiting) return OnSlice(from, std::move(message));
+  const RoundCost cost = IsSession(stage.source())
+                             ? RoundCost()
+                             : CostOf(HeadersOf(message.payload), ledger_.catalog());
+  if ((!lacks_memory_ && HasMemoryFor(bytes, stage.priority().granted())) &&
+      HasRoomInRound(cost, stage.priority().granted())) {
     return OnSlice(from, std::move(message));
   }
+  message.envelope.mutable_stage()->mutable_cost()->set_memory(cost.memory());
+  message.envelope.mutable_stage()->mutable_cost()->set_disk(cost.disk);
   message.envelope.mutable_stage()->set_bytes(bytes);
   message.payload.clear();
   OnAsk(from.peer, std::move(message));
@@ -77,7 +94,7 @@ void PushTurns::OnStage(Sender from, Message message) {
 
 // A replica holds a round, the one before it, and part of a copy for the snapshot that it makes
 // due.
-bool PushTurns::HasRoomForRound(const pb::Stage& stage) const {
+bool PushTurns::HasRoomToAssign(const pb::Stage& stage) const {
   constexpr uint64_t kAlwaysFits = uint64_t{48} << 20;  // More than a piece of a load or a restore.
   if (!IsSession(stage.source()) || stage.has_declares() || ledger_.restoring()) return true;
   const uint64_t tables = std::max<uint64_t>(served_.summary().bytes, stage.bytes());
@@ -106,7 +123,7 @@ void PushTurns::OnAsk(Peer from, Message ask) {
                                 stage.bytes() >> 20, shard_, directive_.capacity().memory() >> 20));
   }
   Turn* turn = turns_.Find(key);
-  if (turn == nullptr && !staging_area_.Holds(key) && !HasRoomForRound(stage)) {
+  if (turn == nullptr && !staging_area_.Holds(key) && !HasRoomToAssign(stage)) {
     return Conclude(from, stage, pb::Receipt::INVALID,
                     fmt::format("an assignment of {} MB to shard {} was refused: it is applied "
                                 "whole, and the shard's memory cannot hold it beside the tables. "
@@ -122,11 +139,14 @@ void PushTurns::OnAsk(Peer from, Message ask) {
                     "more memory, disk or shards",
                     shard_, (served_.summary().held_bytes + stage.bytes()) >> 20));
   }
+  const RoundCost cost = CostIn(stage);
+  if (turn == nullptr && !cost.FitsIn(Room()))
+    return RefuseRound(from, stage, cost, /*is_alone=*/true);
   const TurnRank rank = RankOf(stage.priority(), key);
   if (turn == nullptr || (turn->state == State::kWaiting && rank < turn->rank)) {
     // An upload comes to a few shards at a time from one client, so it times that client's link.
     const bool timed = !IsSession(stage.source());
-    turn = &turns_.Add({key, rank, from, stage.bytes(), std::move(ask), timed});
+    turn = &turns_.Add({key, rank, from, stage.bytes(), std::move(ask), timed, cost});
   } else if (stage.attempt() > turn->request.envelope.stage().attempt()) {
     turn->request = std::move(ask);
   }
@@ -204,6 +224,61 @@ size_t PushTurns::HeldBytes() const {
 
 size_t PushTurns::KeptBytes() const { return staging_bytes_ / kBytesPerKeptByte; }
 
+// So many bytes of slices like this one fit in what is kept, and in a like share of the round.
+size_t PushTurns::KeptBytesFor(const pb::Stage& stage) {
+  const RoundCost cost = CostIn(stage);
+  const RoundCost room = Room();
+  const auto part = [](uint64_t some, uint64_t all) {
+    return static_cast<double>(some) / static_cast<double>(std::max<uint64_t>(all, 1));
+  };
+  const double share =
+      kBytesPerKeptByte * std::max(part(cost.memory(), room.memory()), part(cost.disk, room.disk));
+  if (share <= part(stage.bytes(), KeptBytes())) return KeptBytes();
+  return static_cast<size_t>(static_cast<double>(stage.bytes()) / share);
+}
+
+RoundCost PushTurns::Room() {
+  if (const Version version = ledger_.state().catalog_version();
+      std::exchange(catalog_version_, version) != version) {
+    dense_round_bytes_ = 0;
+    for (const auto& [id, spec] : ledger_.catalog())
+      dense_round_bytes_ += DenseRoundBytes(spec, ledger_.state().shards());
+  }
+  return RoomForRound(served_.summary().image_bytes() + dense_round_bytes_, directive_.capacity());
+}
+
+// In lockstep no room is kept, since a clock either fits or does not.
+bool PushTurns::HasRoomInRound(const RoundCost& cost, bool granted) {
+  if (cost.memory() == 0) return true;
+  const RoundCost room = Room();
+  const RoundCost held = staging_area_.cost() + turns_.reserved_cost();
+  if (granted || ledger_.InLockstep() || held.memory() == 0) return (held + cost).FitsIn(room);
+  const RoundCost kept = {.scratch = room.memory() / kBytesPerKeptByte,
+                          .disk = cost.disk == 0 ? 0 : room.disk / kBytesPerKeptByte};
+  return (held + cost + kept).FitsIn(room) && (held + cost + cost).FitsIn(room);
+}
+
+// A granted step lets a full round go first. Stalled steps may be all that fills it, though.
+bool PushTurns::AwaitsCommit() {
+  if (!round_full_since_) round_full_since_ = host_.Now();
+  return host_.Now() - *round_full_since_ <
+         (staging_area_.ExpectsCommit() ? timing::kWaitForNamedSteps : timing::kWaitForOtherSteps);
+}
+
+void PushTurns::RefuseRound(Peer from, const pb::Stage& stage, const RoundCost& cost,
+                            bool is_alone) {
+  const RoundCost room = Room();
+  const bool by_memory = cost.memory() > room.memory();
+  Answer(from, stage, pb::Receipt::INVALID,
+         fmt::format("a push to shard {} was refused: {} would need {} MB of its {}, which has {} "
+                     "MB for a round. Push fewer rows at once, or use more shards, or {}",
+                     shard_, is_alone ? "it" : "its clock",
+                     (by_memory ? cost.memory() : cost.disk) >> 20, by_memory ? "memory" : "disk",
+                     (by_memory ? room.memory() : room.disk) >> 20,
+                     by_memory ? "raise memory_mb" : "larger disks"));
+  turns_.Drop(KeyOf(stage));
+}
+
 // A slice for which there is no room is taken alone.
 bool PushTurns::HasMemoryFor(size_t bytes, bool granted) {
   const size_t kept = granted ? 0 : std::max(KeptBytes(), bytes);
@@ -220,11 +295,22 @@ void PushTurns::GrantTurns() {
       continue;
     }
     const bool granted = ask.priority().granted();
-    if (!HasMemoryFor(turn->bytes, granted)) {
+    const bool fits_round = HasRoomInRound(turn->cost, granted);
+    if (!fits_round && !turn->cost.FitsIn(Room())) {  // The tables have grown since it asked.
+      RefuseRound(turn->peer, ask, turn->cost, /*is_alone=*/true);
+      continue;
+    }
+    if (!fits_round || !HasMemoryFor(turn->bytes, granted)) {
       // Nothing commits before the whole clock is here, and it may be larger than memory.
       if (ledger_.InLockstep() && staging_area_.SumUnnamed(turn->bytes)) {
         staging_area_.Fold(SIZE_MAX);
         break;
+      }
+      if (ledger_.InLockstep() && !fits_round) {
+        const RoundCost clock = staging_area_.cost() + turn->cost;
+        if (clock.FitsIn(Room())) break;  // Those on their way may share their rows.
+        RefuseRound(turn->peer, ask, clock, /*is_alone=*/false);
+        continue;
       }
       // Or else every round would be as small as memory, and its delta would cost the link as much.
       if (!staging_area_.RoundsFail()) {
@@ -234,17 +320,19 @@ void PushTurns::GrantTurns() {
       const Turn* last = turns_.Find(last_arrival_);
       const bool is_busy =
           turns_.granted().transfers > 0 || (last && last->state == State::kArrived);
-      if (!granted || is_busy) {
+      if (!granted || is_busy || (!fits_round && AwaitsCommit())) {
         if (!std::exchange(lacks_memory_, true)) Answer(turn->peer, ask, pb::Receipt::FULL);
         return;
       }
     }
     turns_.Grant(*turn);
+    round_full_since_.reset();
     largest_slice_ = std::max(largest_slice_, turn->bytes);
     lacks_memory_ = false;
     Answer(turn->peer, ask, pb::Receipt::GRANTED);
   }
   lacks_memory_ = false;
+  if (turns_.waiting().empty()) round_full_since_.reset();
 }
 
 void PushTurns::Tick() {

@@ -7,8 +7,9 @@
 
 namespace paceline {
 
-// Decides when a primary takes each slice: when the link has room for it, its memory has, and its
-// tables have for the new rows. Small slices come unasked, and queue only if memory is short.
+// Decides when a primary takes each slice: when the link has room for it, its memory has, its
+// round has, and its tables have for the new rows. Small slices come unasked, and queue only if
+// memory is short.
 // Part of the memory is kept for steps with a grant: see coordinator/memory_grants.h.
 class PushTurns {
  public:
@@ -37,13 +38,18 @@ class PushTurns {
   void Answer(Peer to, const pb::Stage& stage, pb::Receipt::Result result,
               const std::string& error = "", TableId crowded_table = 0);
   bool HasRoomToHold(const pb::Stage& stage) const;
-  bool HasRoomForRound(const pb::Stage& stage) const;
+  bool HasRoomToAssign(const pb::Stage& stage) const;
+  RoundCost Room();
+  bool HasRoomInRound(const RoundCost& cost, bool granted);
+  bool AwaitsCommit();
+  void RefuseRound(Peer from, const pb::Stage& stage, const RoundCost& cost, bool is_alone);
   void OnAsk(Peer from, Message ask);
   void OnSlice(Sender from, Message message);
   std::string DescribeRefusal(TableId crowded_table) const;
   uint64_t LimitFor(const pb::Stage& stage) const;
   size_t HeldBytes() const;
   size_t KeptBytes() const;
+  size_t KeptBytesFor(const pb::Stage& stage);
   bool HasMemoryFor(size_t bytes, bool granted);
   void GrantTurns();
 
@@ -60,6 +66,9 @@ class PushTurns {
   bool lacks_memory_ = false;  // For the first waiter.
   StagingKey last_arrival_;    // It has a turn until it is staged.
   size_t largest_slice_ = 0;
+  std::optional<Time> round_full_since_;    // For the first waiter, though it has a grant.
+  std::optional<Version> catalog_version_;  // Of the next.
+  uint64_t dense_round_bytes_ = 0;
 };
 
 }  // namespace paceline

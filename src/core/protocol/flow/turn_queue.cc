@@ -42,6 +42,7 @@ void TurnQueue::Grant(Turn& turn) {
   holders_.push_back(&turn);
   granted_.Add(turn.bytes);
   reserved_bytes_ += turn.bytes;
+  reserved_cost_ += turn.cost;
   turn.state = State::kGranted;
   turn.moved = turn.granted = host_.Now();
   turn.crowd = granted_.bytes;
@@ -75,6 +76,7 @@ void TurnQueue::Drop(TransferId id) {
   } else {
     Vacate(*turn, State::kArrived);
     reserved_bytes_ -= turn->bytes;
+    reserved_cost_ -= turn->cost;
   }
   turns_.erase(id);
 }

@@ -5,6 +5,7 @@
 
 #include "core/protocol/flow/flow_window.h"
 #include "core/protocol/flow/rank.h"
+#include "core/protocol/flow/round_cost.h"
 #include "core/protocol/host.h"
 #include "core/protocol/meter.h"
 
@@ -35,6 +36,7 @@ class TurnQueue {
     size_t bytes = 0;
     Message request;
     bool timed = true;  // It counts for TotalEffort.
+    RoundCost cost;
 
     State state = State::kWaiting;
     Time moved;  // The last sign that the peer still wants it.
@@ -72,6 +74,7 @@ class TurnQueue {
   }
   // Of every turn that is past waiting.
   size_t reserved_bytes() const { return reserved_bytes_; }
+  const RoundCost& reserved_cost() const { return reserved_cost_; }
 
  private:
   void Vacate(Turn& turn, Turn::State next);
@@ -90,6 +93,7 @@ class TurnQueue {
   Duration busy_{};
   Time busy_since_;
   size_t reserved_bytes_ = 0;
+  RoundCost reserved_cost_;
   bool yielding_ = false;
 };
 

@@ -290,6 +290,7 @@ void Archive::Snapshot(Done done) {
         [this, version, bytes, done] {
           snapshot_bytes_ = bytes;
           snapshotting_ = false;
+          served_.Thaw();
           covered_ = {version, logged_at_snapshot_};
           done();
         });

@@ -76,6 +76,8 @@ void ImageCache::OnRequest(Peer from, const pb::ImageRequest& request,
   LentImage::Use former = stands_by ? LentImage::Use::kCheckpoint : LentImage::Use::kStandby;
   entry.image->use.compare_exchange_strong(
       former, stands_by ? LentImage::Use::kStandby : LentImage::Use::kCheckpoint);
+  if (former = LentImage::Use::kCheckpoint; request.insists() && !stands_by)
+    entry.image->use.compare_exchange_strong(former, LentImage::Use::kInsistent);
   if (!entry.frozen) return void(entry.waiting.emplace_back(from, std::move(wanted)));
   SendPiece(from, found->first, entry.id, entry.image, std::move(wanted));
 }
@@ -126,6 +128,7 @@ void ImageCache::Tick() {
     if (host_.Now() - entry.used > kMissedReminders * timing::kLendingReminder)
       entry.image->idle = true;
   }
+  served_.Resume();
   const Time expired = host_.Now() - timing::kIdleImageLifetime;
   const auto idle =
       std::ranges::find_if(entries_, [&](auto& e) { return e.second.used < expired; });

@@ -65,8 +65,10 @@ struct ReplicaConfig {
 
   size_t staging_bytes = size_t{1} << 30;  // Memory for pushes that are arriving or staged.
   pb::Capacity capacity;                   // While it replays its log, before anybody can set it.
-  size_t servers_on_host = 1;              // They share its link.
-  bool can_restart_from_disk = true;       // Not with memory durability.
+  // Hears about how much more memory each round takes, before it is applied.
+  std::function<void(size_t)> before_round = [](size_t) {};
+  size_t servers_on_host = 1;         // They share its link.
+  bool can_restart_from_disk = true;  // Not with memory durability.
 
   // A snapshot is due once the log passes this, and several times the shard's size, if the disk
   // allows.

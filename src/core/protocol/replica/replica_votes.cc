@@ -205,6 +205,7 @@ pb::ReplicaBeat Replica::Report() const {
   beat.set_objects_to(objects_to_);
   beat.set_caught_up(CaughtUp());
   beat.set_stall(Stall());
+  beat.set_waits_for(served_.waits_for());
   beat.set_applied_version(served.version);
   beat.set_state_digest(served.digest);
   if (CaughtUp() && !IsStale(logged_.id)) {

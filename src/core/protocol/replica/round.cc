@@ -24,6 +24,10 @@ Payload Round::Delta() const {
   return delta;
 }
 
+std::span<const SectionHeader> Round::DeltaHeaders() const {
+  return HeadersOf({parts.begin() + 1, parts.begin() + 1 + layout.delta_parts()});
+}
+
 Payload Round::Upload(size_t command) const {
   const auto counts = layout.upload_parts().begin();
   const auto count = counts + static_cast<ptrdiff_t>(command);

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "core/model/slice_format.h"
 #include "core/protocol/wire/message.h"
 
 namespace paceline {
@@ -19,6 +20,7 @@ struct Round {
   RoundId parent() const { return manifest.parent(); }
   Version version() const { return manifest.version(); }
   Payload Delta() const;  // A slice, rounded as it was sent and logged.
+  std::span<const SectionHeader> DeltaHeaders() const;
   Payload Upload(size_t command) const;
 };
 

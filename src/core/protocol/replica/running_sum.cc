@@ -71,11 +71,19 @@ void RunningSum::Finish(bool keep, std::function<void(Payload)> use, std::functi
       std::move(done));
 }
 
-void RunningSum::Measure(std::function<void(size_t)> done) {
+void RunningSum::Measure(std::function<void(size_t, RoundCost)> done) {
   const auto bytes = std::make_shared<size_t>();
+  const auto rows = std::make_shared<std::vector<SectionHeader>>();
   host_.Run(
-      Lane::kSum, [this, bytes] { *bytes = std::max(summer_.bytes(), SizeOf(sealed_sum_)); },
-      [bytes, done = std::move(done)] { done(*bytes); });
+      Lane::kSum,
+      [this, bytes, rows] {
+        *bytes = std::max(summer_.bytes(), SizeOf(sealed_sum_));
+        *rows = summer_.SparseRows();
+        std::ranges::copy(HeadersOf(sealed_sum_), std::back_inserter(*rows));
+      },
+      [this, bytes, rows, done = std::move(done)] {
+        done(*bytes, CostOf(*rows, ledger_.catalog()));
+      });
 }
 
 }  // namespace paceline

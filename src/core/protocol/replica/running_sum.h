@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/model/summer.h"
+#include "core/protocol/flow/round_cost.h"
 #include "core/protocol/ledger/ledger.h"
 #include "core/protocol/replica/replica_host.h"
 #include "core/protocol/wire/staging_key.h"
@@ -28,8 +29,8 @@ class RunningSum {
   void Spoil(StagingKey key);
   // Gives `use` the open sum, on the lane, and starts another.
   void Finish(bool keep, std::function<void(Payload)> use, std::function<void()> done);
-  // Gives the size of the larger sum, once all that was added is in.
-  void Measure(std::function<void(size_t bytes)> done);
+  // Gives the size of the larger sum, and the cost of both, once all that was added is in.
+  void Measure(std::function<void(size_t bytes, RoundCost cost)> done);
 
  private:
   void ForgetOpen();

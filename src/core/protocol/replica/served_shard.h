@@ -1,15 +1,17 @@
 #pragma once
 
-#include <atomic>
+#include <deque>
 #include <map>
 #include <memory>
 #include <vector>
 
 #include "core/model/shard.h"
+#include "core/protocol/flow/round_cost.h"
 #include "core/protocol/ledger/ledger.h"
+#include "core/protocol/replica/lent_images.h"
 #include "core/protocol/replica/replica_host.h"
 #include "core/protocol/replica/round.h"
-#include "core/protocol/wire/status.pb.h"
+#include "core/protocol/wire/replication.pb.h"
 
 namespace paceline {
 
@@ -17,19 +19,6 @@ namespace paceline {
 struct Image {
   Version version = 0;
   ShardImage pieces;
-};
-
-// An image that others download. It gives way if it would need too much memory.
-struct LentImage {
-  enum class Use { kRebuild, kCheckpoint, kStandby, kNone };  // The later give way first.
-  std::atomic<Use> use = Use::kCheckpoint;
-  // Its borrowers seem to be gone, so it gives way before the rest.
-  std::atomic<bool> idle = false;
-  ShardImage pieces;       // The lanes' own. None once it has given way.
-  pb::LedgerState ledger;  // Only with a reshard's changes.
-
-  // What a new shard gets of a copy, while this lives. Any thread of the read lane may call it.
-  ShardImage CutFor(ShardIndex shard) const;
 };
 
 // Builds the ledger and the tables again from an image's pieces. Throws InvalidArgument.
@@ -53,6 +42,9 @@ class ImageLoader {
 
 // The committed tables, with what a reply must say of them. They change on the apply lane and are
 // read on the read lane, so every reply is of exactly one version.
+//
+// An image keeps the old values of the rows that change. Before each round, those that would not
+// fit give way. For one that cannot, the round waits until the image has been written or sent.
 class ServedShard {
  public:
   struct Summary {
@@ -75,7 +67,8 @@ class ServedShard {
   using Run = std::function<void(Lane, std::function<void()>, std::function<void()>)>;
 
   // `changed` is called after each change of summary().
-  ServedShard(const ReplicaConfig& config, Host& host, Run run, std::function<void()> changed);
+  ServedShard(const ReplicaConfig& config, ReplicaHost& host, Run run,
+              std::function<void()> changed);
 
   // In each, `ledger` is at the version concerned: the last that was queued.
   void Apply(RoundPtr round, RoundEffect effect, const Ledger& ledger);
@@ -83,7 +76,9 @@ class ServedShard {
   // Frees the tables. Until Replace, reads are turned away, and nothing may be applied or frozen.
   void Release();
   bool released() const { return released_; }
+  // For a snapshot. Call Thaw once it is written.
   void Freeze(const Ledger& ledger, std::function<void(Image)> done);
+  void Thaw();
   void Lend(const Ledger& ledger, std::shared_ptr<LentImage> image, std::function<void()> done);
   // The same for the ledger's latest Copy. It is void if the tables have not followed the one
   // before.
@@ -95,6 +90,10 @@ class ServedShard {
 
   // Snapshots give way before they exhaust the replica's memory.
   void SetCapacity(const pb::Capacity& capacity);
+
+  // Call now and then, since a round may be waiting for memory or for a lent image.
+  void Resume();
+  pb::ReplicaBeat::Copying waits_for() const;
 
   // Puts off every later change until MoveOn. Calls `ready` once the earlier ones are made.
   void StandStill(std::function<void()> ready);
@@ -134,10 +133,20 @@ class ServedShard {
     std::function<void()> done;
   };
 
+  struct Queued {
+    size_t needs = 0;  // More memory, while an image is kept.
+    std::function<void()> start;
+  };
+
+  void InOrder(size_t needs, std::function<void()> start);
+  pb::ReplicaBeat::Copying KeptImage() const;
+  bool MustWait(size_t needs) const;
   void OnApplyLane(std::function<void()> work, std::function<void()> done);
-  void Change(const Ledger& ledger, size_t bytes, std::function<void()> work);
+  void Change(const Ledger& ledger, size_t bytes, size_t needs, std::function<void()> work);
+  void MakeRoom(const RoundCost& cost, const RoundEffect& effect, const LentImages::Limits& limits);
+  void LendInOrder(std::shared_ptr<LentImage> image, std::function<void()> work,
+                   std::function<void()> done);
   void FollowPins(size_t most_bytes);
-  void LimitLentImages(size_t round_bytes, size_t most_bytes);
   Message Answer(const Message& request) const;
   void DescribePresent(const pb::ReadRequest& read, pb::ReadReply& reply) const;
   void RequireWhole(const Payload& query) const;
@@ -145,16 +154,21 @@ class ServedShard {
   Payload List(const pb::ListQuery& query, Version version) const;
 
   ShardIndex index_;
-  Host& host_;
+  ReplicaHost& host_;
   Run run_;
   std::function<void()> changed_;
+  std::function<void(size_t)> before_round_;
   Summary summary_;
   size_t queued_bytes_ = 0;
   uint64_t reads_ = 0;
   bool released_ = false;
   bool stands_still_ = false;
   std::vector<Postponed> postponed_;
-  size_t most_bytes_ = SIZE_MAX;  // Of tables and pins together.
+  LentImages::Limits limits_;
+  std::deque<Queued> queued_;  // The first waits for an image.
+  size_t started_needs_ = 0;   // Of the changes that are on the lane.
+  size_t snapshots_ = 0;       // That are frozen, and not yet written.
+  std::vector<std::weak_ptr<LentImage>> begun_images_;
 
   // The lanes' own.
   std::shared_ptr<Shard> shard_;
@@ -163,7 +177,7 @@ class ServedShard {
   uint64_t row_work_ = 0;
   Version last_followed_ = 0;
   RoundId tracked_since_ = 0;  // The Copy since which the shard has tracked its changes.
-  std::vector<std::weak_ptr<LentImage>> lent_;  // Oldest first.
+  LentImages lent_;
 };
 
 }  // namespace paceline

@@ -59,8 +59,16 @@ bool StagingArea::Add(const pb::Stage& stage, Payload slice) {
   const size_t bytes = WideSizeOf(slice);
   staged_bytes_ += bytes;
   pushed_bytes_ += SizeOf(slice);
-  staged_[key] = {std::move(slice), host_.Now(), DeclaredBy(stage), stage.is_rest()};
+  const RoundCost cost =
+      IsSession(key.first) ? RoundCost() : CostOf(HeadersOf(slice), ledger_.catalog());
+  slices_cost_ += cost;
+  staged_[key] = {std::move(slice), host_.Now(), DeclaredBy(stage), stage.is_rest(), cost};
   return true;
+}
+
+bool StagingArea::ExpectsCommit() const {
+  return last_summed_ > ledger_.round() ||
+         std::ranges::any_of(staged_, [&](const auto& entry) { return sum_.Holds(entry.first); });
 }
 
 // Every worker may bring a table's initial values, and only one declaration gets a round.
@@ -232,6 +240,8 @@ void StagingArea::DropIf(const std::function<bool(Key, const Staged&)>& which) {
     spoils_sum = spoils_sum || sum_.Holds(key);
     sum_.Spoil(key);
     staged_bytes_ -= WideSizeOf(staged.slice);
+    slices_cost_ -= staged.cost;
+    if (staged.slice.empty()) --folded_;
     listener_.on_drop(key);
     return true;
   });
@@ -264,12 +274,16 @@ void StagingArea::Fold(size_t most_bytes) {
   }
   if (keys.empty()) return;
   folding_ = true;
-  sum_.Measure([this, most_bytes, keys = std::move(keys)](size_t bytes) {
+  sum_.Measure([this, most_bytes, keys = std::move(keys)](size_t bytes, RoundCost cost) {
     folding_ = false;
     if (bytes > most_bytes) return;
+    sums_cost_ = cost;
     for (const Key& key : keys) {
       if (!sum_.Holds(key)) continue;
-      staged_bytes_ -= WideSizeOf(std::exchange(staged_.at(key).slice, {}));
+      Staged& staged = staged_.at(key);
+      staged_bytes_ -= WideSizeOf(std::exchange(staged.slice, {}));
+      slices_cost_ -= std::exchange(staged.cost, {});
+      ++folded_;
       listener_.on_fold(key);
     }
     listener_.on_room();

@@ -65,6 +65,10 @@ class StagingArea {
   bool RoundsFail() const { return retried_ > ledger_.round(); }
 
   size_t staged_bytes() const { return staged_bytes_; }
+  // Of a round with all the steps that are here. Rows that they share count once they are folded.
+  RoundCost cost() const { return folded_ > 0 ? slices_cost_ + sums_cost_ : slices_cost_; }
+  // Whether the coordinator has named any of them, so that a commit should soon take some away.
+  bool ExpectsCommit() const;
   size_t pushed_bytes() const { return pushed_bytes_; }
   // Whether pushes wait for a turn because the link is full.
   bool WaitsForLink() const { return waits_for_link_; }
@@ -77,6 +81,7 @@ class StagingArea {
     Time since;
     std::optional<TableId> declares;
     bool is_rest = false;
+    RoundCost cost;  // Until it is folded.
   };
 
   void CheckTables(const pb::Stage& stage, const Payload& slice) const;
@@ -96,6 +101,9 @@ class StagingArea {
   std::map<Key, Staged> staged_;
   Version reshaped_at_ = 0;  // All that is staged fits the tables of this version.
   size_t staged_bytes_ = 0;
+  RoundCost slices_cost_;
+  RoundCost sums_cost_;  // At the last fold.
+  size_t folded_ = 0;
   size_t pushed_bytes_ = 0;
   bool waits_for_link_ = false;
   std::optional<Version> catalog_version_;
