@@ -8,9 +8,6 @@
 namespace paceline {
 namespace {
 
-// Dropping less would not help a server that is past its memory.
-constexpr size_t kWorthDropping = size_t{16} << 20;
-
 size_t Less(size_t all, size_t taken) { return all - std::min(all, taken); }
 
 }  // namespace
@@ -74,7 +71,7 @@ void LentImages::MakeRoom(const Change& change, const Shard& shard, const Limits
                              ? std::min({room, room_for_checkpoint, most / 10})
                              : std::min(room, room_for_checkpoint);
     const bool stays = image == images.front().image && image->HoldsRoundsBack();
-    const bool overruns = bytes > kWorthDropping && std::cmp_less(free, change.rows);
+    const bool overruns = bytes > kSmallImageBytes && std::cmp_less(free, change.rows);
     if (stays || (needed + bytes <= limit && !overruns)) {
       needed += bytes;
       free -= static_cast<int64_t>(change.rows);

@@ -9,6 +9,9 @@
 
 namespace paceline {
 
+// A server that is past its memory gains nothing by dropping or awaiting so little.
+constexpr size_t kSmallImageBytes = size_t{16} << 20;
+
 // An image that others download. If it would need too much memory, it gives way, or rounds wait.
 struct LentImage {
   // The later give way first. A checkpoint insists once it has lost images.
