@@ -34,7 +34,9 @@ def draw_table(draw):
 
 
 def table_mb():
-    listed = subprocess.run(["paceline", "table", "list", "--job", "job", "--json"], capture_output=True)
+    listed = subprocess.run(
+        ["paceline", "table", "list", "--job", "job", "--json"], capture_output=True
+    )
     return int(re.search(rb'"bytes": ?(\d+)', listed.stdout)[1]) >> 20
 
 
