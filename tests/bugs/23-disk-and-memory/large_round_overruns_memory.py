@@ -1,6 +1,6 @@
 """A shard is nearly full, and eight workers in lockstep each push an eighth of its rows. The
-replicas must keep their memory, also at a replay, so some steps are refused, and say why. The others
-count once each.
+replicas must keep their memory, also at a replay, so some steps are refused, and say why. The
+others count once each.
 
 With `--async` the steps take several rounds, and with `--same-rows` their sum is small. Neither may
 be refused. With `--new-ids` the shard is empty, and the steps bring narrow rows to a table with
