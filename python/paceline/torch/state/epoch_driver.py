@@ -92,6 +92,7 @@ class EpochDriver:
             order.close_loop()
             self._reads.refresh()
             trail.open, trail.used = None, set(left.used)
+            state.frozen.has_followed = True
         else:
             raise trail.refusal_of_second_use(terms.label)
         order.keep_place()
