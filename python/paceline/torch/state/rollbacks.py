@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 
 import paceline
 from paceline import _unsaved
@@ -36,6 +37,7 @@ class Rollbacks:
         self.open_source: tuple[str, Callable[[], bool]] | None = None
         self.open_limit: str | None = None  # The record of where the loop under way ends.
         _unsaved.watch(self)
+        self.worker._require_not_undone = partial(self.settle, True)
 
     def note_finished(self, what: str, is_in_job: Callable[[], bool]) -> None:
         self._last, self._is_in_job = what, is_in_job
