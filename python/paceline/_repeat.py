@@ -12,10 +12,11 @@ class Repeat(NamedTuple):
     batch: Any = None  # Only if so.
 
     def choose_cursor(self, given: bytes | None) -> bytes | None:
+        return given if given is not None and self.keeps(given) else self.cursor
+
+    def keeps(self, given: bytes) -> bool:
         """One that the script reads from its source would pass the batches that still wait."""
-        if given is None or self.is_whole:
-            return self.cursor
-        return self.cursor if self.is_behind_source and not carries(self.batch, given) else given
+        return not self.is_whole and (not self.is_behind_source or carries(self.batch, given))
 
 
 def carries(batch: object, cursor: bytes) -> bool:

@@ -224,6 +224,26 @@ def test_a_repeated_step_has_its_first_cursor(up, micro_batches):
                 assert int(worker.cursor) == last + 1
 
 
+def test_a_repeat_under_prefetch_is_not_refused_for_a_cursor_that_it_does_not_save(up):
+    cluster, seen = up(shards=1, replicas=1, patient=True, mode="lockstep"), []
+    with cluster.connect("w") as worker:
+        worker.sparse("seen", 1)
+        items = iter(range(int(worker.cursor or 0), 4))
+        for turn, (step, item) in enumerate(worker.steps(items, prefetch=ahead)):
+            step.read(ahead(item))
+            if turn == 1:
+                cluster.run("evict", "w")
+            ticket = step.push({"seen": ([item], [1])}, cursor=b"%d" % (item + 1))
+            if turn == 1:  # The loop hears of the drop only after it has drawn the next batch.
+                fates = iter(["pending"])
+                ticket._fate = lambda fates=fates: next(fates, "dropped")
+            with contextlib.suppress(paceline.StepDropped):
+                ticket.wait()
+            seen.append((item, int(worker.cursor)))
+    assert seen == [(0, 1), (1, 1), (1, 2), (2, 3), (3, 4)]
+    assert cluster.observe("seen", range(4)).ravel().tolist() == [1] * 4
+
+
 @pytest.mark.parametrize("is_sequence", [False, True])
 def test_a_shorter_repeat_saves_no_cursor_past_its_batches(worker, is_sequence):
     reader = Reader(4)
