@@ -4,6 +4,7 @@ import base64
 import hashlib
 import logging
 import re
+import weakref
 import zlib
 from collections.abc import Iterator
 from typing import Any
@@ -17,6 +18,8 @@ from paceline.torch.state.course import Course
 
 _CURSOR_BYTES, _TAG_BYTES = 16 * 1024, 16
 _OWN = re.compile(rb"[0-9a-f]{16}x")  # A tag, and the first byte of zlib's.
+# The tags of the loops that each worker has begun, with any optimizer.
+_begun: weakref.WeakKeyDictionary[object, set[str]] = weakref.WeakKeyDictionary()
 
 
 def is_stateful(batches: Any) -> bool:
@@ -85,6 +88,7 @@ class Stateful(Iterator[tuple[Any, bytes]]):
         self._holder = f"holder of the cursor of {self._worker.name}"
         self._batches: Iterator[Any] = iter(())
         self._has_ended = self._has_failed = False
+        self.is_resumed = False  # An earlier launch has saved steps of this loop.
 
     def begin(self) -> None:
         """Puts the source where its last saved step has left it."""
@@ -106,6 +110,10 @@ class Stateful(Iterator[tuple[Any, bytes]]):
             self._source.load_state_dict(decode(zlib.decompress(base64.b64decode(saved))))
         self._rollbacks.open_source = self._label, self._has_begun_in_job
         has_step = cursor.startswith(self._tag.encode())
+        begun = _begun.setdefault(self._worker, set())
+        self.is_resumed = has_step and self._tag not in begun
+        if not self.is_resumed:
+            begun.add(self._tag)
         self._batches = iter(self._source) if has_step else _next_round_of(self._source)
 
     def __next__(self) -> tuple[Any, bytes]:
