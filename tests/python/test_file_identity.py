@@ -445,6 +445,7 @@ def test_an_equal_file_that_follows_a_deleted_one_awaits_a_verdict(cluster, fold
     write(folder / "day=2/a.parquet", 0, 30)
     write(folder / "day=2/b.parquet", 30, 40)
     assert trained(cluster, "p", folder, 8, columns=["id"]) == span(30, 40)
+    assert "day=2/a.parquet (has the bytes of" in warnings(cluster)
     paceline.admit("p", "day=2/a.parquet", cluster.job)
     assert trained(cluster, "p", folder, 8, columns=["id"]) == span(0, 30)
 

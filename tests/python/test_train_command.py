@@ -1,4 +1,4 @@
-"""`paceline train` beside another run, and `predict` on a line that may be a header."""
+"""`paceline train` beside another run, and what it and `predict` must not take for data."""
 
 import json
 import os
@@ -70,3 +70,15 @@ def test_a_header_of_other_words_is_not_scored(start, tmp_path):
     assert "may be a header" in predict("domain,visitor\n")
     assert len(predict("domain,visitor\n", "--keep=site").splitlines()) == 101
     assert len(predict("news,visitor\n").splitlines()) == 101
+
+
+def test_the_links_of_an_archive_are_named(start, tmp_path):
+    (folder := tmp_path / "logs").mkdir()
+    (folder / "a.tsv").write_text(table("ab", 0))
+    (folder / "hard.tsv").hardlink_to(folder / "a.tsv")
+    (folder / "soft.tsv").symlink_to("a.tsv")
+    subprocess.run(["tar", "--sort=name", "-cf", "logs.tar", "logs"], cwd=tmp_path, check=True)
+    output, errors = start("train", tmp_path / "logs.tar", "--json").communicate(timeout=120)
+    assert json.loads(output)["examples"] == 400
+    assert "skipping logs/hard.tsv" in errors
+    assert "skipping logs/soft.tsv" in errors

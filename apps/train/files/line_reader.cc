@@ -2,6 +2,7 @@
 
 #include <archive_entry.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <cstring>
 #include <filesystem>
@@ -108,8 +109,10 @@ std::optional<std::string> LineReader::NextFile() {
     const char* stored = archive_entry_pathname(entry);
     std::filesystem::path name = stored == nullptr ? "?" : stored;
     // macOS adds a hidden file for each.
-    const bool hidden = name.filename().string().starts_with('.');
-    if (archive_entry_filetype(entry) == AE_IFREG && !hidden) return name;
+    if (name.filename().string().starts_with('.')) continue;
+    if (archive_entry_hardlink(entry) != nullptr || archive_entry_filetype(entry) == AE_IFLNK)
+      spdlog::warn("skipping {}, which is only a link in its archive", name.string());
+    if (archive_entry_filetype(entry) == AE_IFREG) return name;
   }
 }
 
