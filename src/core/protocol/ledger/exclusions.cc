@@ -288,19 +288,22 @@ std::vector<std::string> ExcludedButHeld(const pb::LedgerState& state, const pb:
   return paths;
 }
 
-std::vector<pb::TakenFile> TrainedExclusions(const pb::LedgerState& state) {
-  std::vector<pb::TakenFile> found;
+google::protobuf::RepeatedPtrField<pb::TakenFile> TrainedExclusions(const pb::LedgerState& state) {
+  google::protobuf::RepeatedPtrField<pb::TakenFile> found;
+  if (state.rules() < kRulesWithExcludedBytes) return found;
   const std::vector<const pb::TakenFile*> trained = TrainedAmongTaken(state);
   for (const pb::Exclusion& each : state.exclusions()) {
     if (!HasTrained(state, trained, each)) continue;
-    found.emplace_back().set_pass(each.pass());
-    found.back().set_path(each.path());
+    pb::TakenFile& named = *found.Add();
+    named.set_pass(each.pass());
+    named.set_path(each.path());
   }
   return found;
 }
 
-void RequireNothingExcluded(const pb::LedgerState& saved, const pb::LedgerState& state) {
-  if (state.rules() < kRulesWithExcludedBytes) return;
+void RequireNothingExcluded(const pb::Command::Restore& restore, const pb::LedgerState& state) {
+  if (!restore.replace() || state.rules() < kRulesWithExcludedBytes) return;
+  const pb::LedgerState& saved = restore.begin();
   const std::vector<const pb::TakenFile*> then = TrainedAmongTaken(saved);
   const std::vector<const pb::TakenFile*> now = TrainedAmongTaken(state);
   for (const pb::Exclusion& each : state.exclusions()) {

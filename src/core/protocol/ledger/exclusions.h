@@ -27,9 +27,9 @@ bool ApplyExclusions(pb::LedgerState& state, pb::PassRecord& pass,
 // The excluded files of which workers still hold items.
 std::vector<std::string> ExcludedButHeld(const pb::LedgerState& state, const pb::PassRecord& pass);
 // The pass and the path of each exclusion of which the job has trained something.
-std::vector<pb::TakenFile> TrainedExclusions(const pb::LedgerState& state);
-// Before a rollback. Throws InvalidArgument if `saved` has trained what the job excludes, unless it
+google::protobuf::RepeatedPtrField<pb::TakenFile> TrainedExclusions(const pb::LedgerState& state);
+// Throws InvalidArgument if a rollback's checkpoint has trained what the job excludes, unless it
 // excludes that itself, and the job's model holds it too.
-void RequireNothingExcluded(const pb::LedgerState& saved, const pb::LedgerState& state);
+void RequireNothingExcluded(const pb::Command::Restore& restore, const pb::LedgerState& state);
 
 }  // namespace paceline

@@ -174,7 +174,7 @@ void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
     if (restore.replace() && RunsBeside(ended, state_) && !ended.empty() && !restore.undo_ended()) {
       Refuse(ObjectionToUndoing(ended));
     }
-    if (restore.replace()) RequireNothingExcluded(restore.begin(), state_);
+    RequireNothingExcluded(restore, state_);
     NoteEndedWorkers(ended, state_);
     restore.replace() ? BeginRollback(restore, effect) : BeginRestore(restore.begin(), effect);
     state_.set_restoring(restore.checkpoint());
@@ -184,10 +184,7 @@ void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
     outcome.set_restore_began_at(state_.restore_began_at());
     *outcome.mutable_ended_workers() = state_.ended_workers();
     *outcome.mutable_undone_files() = state_.undone_files();
-    if (state_.rules() >= kRulesWithExcludedBytes) {
-      for (pb::TakenFile& each : TrainedExclusions(state_))
-        *outcome.add_excluded_files() = std::move(each);
-    }
+    *outcome.mutable_excluded_files() = TrainedExclusions(state_);
     for (const pb::WorkerRecord& worker : state_.workers()) {
       if (replacing()) outcome.add_names(worker.name());
     }
