@@ -93,6 +93,7 @@ TEST_F(TableChanges, ARepeatOfTheLastAcceptedDeclarationNeverChangesATable) {
   for (int turn = 0; turn < 2000; ++turn) {
     const uint32_t action = random() % 4;
     const pb::Optimizer before = script.optimizer();
+    const double scripts_clip = ScriptsOptimizer(state().tables(0)).clip();
     if (action == 0) *alter().mutable_optimizer() = draw();
     if (action == 1) alter().set_clip(draw().clip());
     if (action == 2) Command().mutable_set_rate()->set_lr(draw().lr());
@@ -100,11 +101,13 @@ TEST_F(TableChanges, ARepeatOfTheLastAcceptedDeclarationNeverChangesATable) {
       *script.mutable_optimizer() = draw();
       *alter().mutable_declared() = script;
     }
+    const bool is_known = HasScriptNamed(script.optimizer(), state().tables(0));
     Commit();
-    if (!AreEqual(before, script.optimizer())) {
+    if (is_known && !LastOutcome().error().empty()) *script.mutable_optimizer() = before;
+    if (!is_known) {
       ASSERT_EQ(LastOutcome().error(), "") << turn;
       pb::Optimizer in_force = state().tables(0).spec().optimizer();
-      if (before.clip() == script.optimizer().clip()) in_force.set_clip(before.clip());
+      if (scripts_clip == script.optimizer().clip()) in_force.set_clip(scripts_clip);
       ASSERT_EQ(Describe(in_force), Describe(script.optimizer())) << turn;
     }
     const std::string table = state().tables(0).SerializeAsString();

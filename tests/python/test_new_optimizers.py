@@ -143,6 +143,18 @@ def test_a_restart_undoes_no_change_by_an_operator(job, worker):
     assert move(worker) == pytest.approx(2**-0.5)
 
 
+def test_two_scripts_may_name_the_clips_from_before_and_after_an_operators_change(job, worker):
+    def declare(clip):
+        optimizer = paceline.Adagrad(1, clip=clip)
+        worker.sparse("items", 1, optimizer=optimizer, replace_optimizer="reset_state")
+        return move(worker)
+
+    assert declare(0) == 1
+    paceline.set_table("items", job, clip=5)
+    assert [declare(it) for it in (5, 0, 5)] == pytest.approx([2**-0.5, 3**-0.5, 0.5])
+    assert worker.tables()["items"].optimizer.clip == 5
+
+
 def test_a_script_changes_its_own_clip_and_leaves_an_operators(job, worker):
     def declare(how="keep_state", **options):
         worker.sparse("items", 1, optimizer=paceline.SGD(1, **options), replace_optimizer=how)

@@ -234,7 +234,7 @@ def test_an_ended_workers_own_batches_are_undone_only_if_that_is_meant(up, tmp_p
     assert paceline.restore(saved, cluster.job, replace=True)["ended_workers"] == ["alone"]
 
 
-@pytest.mark.parametrize("story", ["its name is taken", "back and forth"])
+@pytest.mark.parametrize("story", ["its name is taken", "back and forth", "both"])
 def test_an_ended_workers_own_batches_are_not_forgotten(up, tmp_path, story):
     cluster = up(shards=1, replicas=1, patient=True)
     with cluster.connect("monday") as worker:
@@ -242,11 +242,13 @@ def test_an_ended_workers_own_batches_are_not_forgotten(up, tmp_path, story):
         paceline.checkpoint(tmp_path / "early", cluster.job)
         for step, items in worker.steps([[1]]):
             count(step, seen, items)
-    if story == "back and forth":
-        paceline.checkpoint(tmp_path / "late", cluster.job)
+    paceline.checkpoint(tmp_path / "late", cluster.job)
+    if story == "both":
+        cluster.connect("monday").close()
+    if story != "its name is taken":
         for name in "early", "late":
             paceline.restore(tmp_path / name, cluster.job, replace=True)
-    with cluster.connect("monday" if story == "its name is taken" else "tuesday"):
+    with cluster.connect("tuesday" if story == "back and forth" else "monday"):
         with pytest.raises(paceline.InvalidArgument, match="may have ended"):
             paceline.restore(tmp_path / "early", cluster.job, replace=True)
         assert cluster.observe("seen", [1]) == 1

@@ -36,6 +36,14 @@ def test_a_clip_that_either_a_script_or_an_operator_has_replaced_is_not_guessed_
         assert worker.tables()["clipped"].optimizer == recorded.CLIPPED
 
 
+def test_a_restart_after_an_operators_next_clip_changes_nothing(job):
+    paceline.set_table("clipped", job, clip=4)
+    with paceline.connect(job) as worker:
+        for optimizer in recorded.SGD, recorded.CLIPPED:
+            worker.sparse("clipped", 1, optimizer=optimizer, replace_optimizer="reset_state")
+            assert worker.tables()["clipped"].optimizer.clip == 4
+
+
 def test_any_change_of_a_table_mends_an_average_whose_shards_had_parted(job, tmp_path):
     paceline.set_table("resting", job, clamp=(None, 19))
     paceline.export(tmp_path / "model", job, averaged=True)

@@ -7,14 +7,11 @@ namespace paceline::sim {
 namespace {
 
 bool HasAllDeclared(const pb::Manifest& manifest) {
-  uint32_t present = 0;
   uint32_t declared = 0;
   for (const pb::Step& step : manifest.steps()) {
-    if (step.workers() == 0 || step.pass().batch() > 0) continue;
-    ++present;
-    declared = std::max(declared, step.workers());
+    if (step.pass().batch() == 0) declared = std::max(declared, step.workers());
   }
-  return present >= declared;
+  return static_cast<uint32_t>(manifest.steps_size()) >= declared;
 }
 
 }  // namespace

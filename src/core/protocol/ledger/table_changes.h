@@ -15,8 +15,13 @@ pb::TableChange OnlyOptimizerOf(const pb::TableChange& by_declaration);
 // An operator changes only the optimizer in force, and leaves this one.
 const pb::Optimizer& ScriptsOptimizer(const pb::TableRecord& table);
 bool AreEqual(const pb::Optimizer& a, const pb::Optimizer& b);
-// Call once a script's optimizer has been taken, or found to be in force.
-void NoteScriptsOptimizer(const pb::Optimizer& named, pb::TableRecord& table);
+// Since the table was made, or a script last replaced its optimizer.
+bool HasScriptNamed(const pb::Optimizer& named, const pb::TableRecord& table);
+// Call the first if a script's optimizer is in force already, and the second once it is taken.
+void AddScriptsOptimizer(const pb::Optimizer& named, pb::TableRecord& table);
+void ReplaceScriptsOptimizers(const pb::Optimizer& named, pb::TableRecord& table);
+// For a table from before rules 12, ahead of an operator's change of its optimizer.
+void InferScriptsOptimizers(pb::TableRecord& table);
 
 // Gives `known` each of the declared options that the table once had, since a script that names
 // them may yet be restarted.
