@@ -1,6 +1,7 @@
 """Monday's worker trains its own batches and closes. The job is rebuilt from Monday night's
 checkpoint, and Tuesday's worker runs. A rollback to Sunday's is not refused, and names nobody. With
---control the job is not rebuilt. With --forward there is one job, which goes back, forward and back.
+--control the job is not rebuilt. With --forward there is one job, which goes back, forward and
+back.
 
 Promise: docs/checkpoints.md, that such a rollback needs --undo-ended.
 """
@@ -18,7 +19,8 @@ from verdict import CONTROL, conclude, in_folder
 def step(worker):
     for _ in range(3):
         with contextlib.suppress(paceline.RolledBack, paceline.StepDropped):
-            return worker.begin().push({"t": [1000]}).wait()
+            worker.begin().push({"t": [1000]}).wait()
+            break
 
 
 def main(folder):

@@ -1,6 +1,6 @@
-"""A job's only worker, with no name, is killed and started again at once. Its steps in the next half
-second have half their weight in async. With --patient the job has silent_timeout=30, the restart
-comes after 2 s, and that lasts 10 s. The control waits until it is given up.
+"""A job's only worker, with no name, is killed and started again at once. Its steps in the next
+half second have half their weight in async. With --patient the job has silent_timeout=30, the
+restart comes after 2 s, and that lasts 10 s. The control waits until it is given up.
 
 Promise: docs/modes.md, that a job's only worker trains as in lockstep.
 """

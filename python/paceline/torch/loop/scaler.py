@@ -1,6 +1,7 @@
 """Keeps a script's GradScaler where DDP's would be, which sees every rank's overflows."""
 
 import math
+from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -27,13 +28,14 @@ def enabled(scaler: GradScaler | None) -> GradScaler | None:
 class Scaler:
     """Says with each step in lockstep whether all must skip it, so it serves with no scaler too.
 
-    The scale moves once a step, whenever the script calls update(). It begins at the job's, and in
-    lockstep follows that.
+    The scale moves once a step, whenever the script calls update(). A restart begins at its run's,
+    and in lockstep it follows the fleet's.
     """
 
     def __init__(
-        self, scaler: GradScaler | None, optimizer: torch.optim.Optimizer, gradients: Gradients
+        self, scaler: GradScaler | None, optimizer: torch.optim.Optimizer, gradients: Gradients, run_has_trained: Callable[[], bool],
     ) -> None:
+        self._run_has_trained = run_has_trained
         self._scaler, self._optimizer, self._gradients = scaler, optimizer, gradients
         self._own = LossScale(_NO_SCALE, 0, False)  # For the step in hand, or else the next.
         self._is_finite: bool | None = None  # What is in .grad, once that is unscaled.
@@ -50,9 +52,14 @@ class Scaler:
             self._own = LossScale(self.scale, int(self._scaler._get_growth_tracker()), False)
 
     def begin_step(self, step: paceline.Step) -> None:
-        follows = self._scaler is not None and (step.bound == 0 or not self._has_begun)
-        fleet, self._has_begun = _loss_scale.before(step) if follows else None, True
-        if fleet is not None and fleet.scale != _NO_SCALE:
+        has_begun, self._has_begun = self._has_begun, True
+        if self._scaler is None or (has_begun and step.bound != 0):
+            return
+        fleet = _loss_scale.before(step)
+        if fleet is None or fleet.scale == _NO_SCALE:
+            return
+        # Below 1, it has met gradients that no scale cures, and the script may have been mended.
+        if has_begun or (fleet.scale >= 1 and self._run_has_trained()):
             self._own = self._after(fleet)
 
     def reset(self) -> None:
