@@ -7,3 +7,5 @@
 **Fix.** Once a job has taken a step outside lockstep, a clock that lacks declared ranks is weighed by the declared fleet. A job that is in lockstep throughout still equals one process. Going by each turn's history would miss a rank that joins late, since a new name begins at a turn that nobody has taken.
 
 **Test.** `test_a_declared_rank_alone_in_lockstep_weighs_as_the_others_did` in `tests/python/test_weighing.py`.
+
+Our first fix counted the steps that declare a fleet, and an empty one declares none. So a rank that skipped its batch halved the clock, as an independent test of the fix found: `tests/bugs/40-weighing-and-expiry/skip_in_lockstep_shrinks_the_step_after_a_switch.py`. Every step now counts as present.

@@ -7,3 +7,5 @@
 **Fix.** The job keeps the optimizer that scripts have named beside that one. [The account](../scripts-optimizers.md).
 
 **Test.** `test_a_restart_undoes_no_change_by_an_operator` in `tests/python/test_new_optimizers.py`, and the search `ARepeatOfTheLastAcceptedDeclarationNeverChangesATable`.
+
+Our first fix kept only the last script's optimizer. An independent test of it ran a second script that named the operator's clip, and the first one's restart then wiped the state (`unchanged_restart_wipes_the_state_after_an_operators_clip`). The job now keeps all that scripts have named since the last replacement.

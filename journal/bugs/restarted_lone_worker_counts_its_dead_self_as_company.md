@@ -7,3 +7,5 @@
 **Fix.** It is declared dead after half of `silent_timeout` in any case. Its seats at barriers last as long as before. The cost is that a connection which is reset, and stays away for half a second, now drops its unsaved steps even if nobody waits. Giving it up only once another worker had joined would race with that worker's first steps.
 
 **Test.** `tests/bugs/40-weighing-and-expiry/restarted_lone_worker_counts_its_dead_self_as_company.py`, and the row "killed, unawaited" of `tests/sim/verdict_test.cc`.
+
+**Still open:** a restart within that half second, as an independent test of the fix found. See `quick_restart_still_counts_its_dead_self.py` beside that test. Until then the job cannot tell an ended process from a connection that was reset.

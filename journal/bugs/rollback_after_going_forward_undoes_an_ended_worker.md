@@ -7,3 +7,5 @@
 **Fix.** Batches that a checkpoint brings back count as trained at that version. Taking the checkpoint's number would miss a rollback to a checkpoint from between the two. So a second rollback to the later checkpoint may ask for `--undo-ended` needlessly.
 
 **Test.** `test_an_ended_workers_own_batches_are_not_forgotten` in `tests/python/test_rollback.py`.
+
+**Still open:** a job that was rebuilt from a checkpoint does not know of them, as an independent test of the fix found: `tests/bugs/34-folders-and-checkpoints/rollback_in_a_restored_job_undoes_an_ended_worker.py`. Counting them as trained at the restore would refuse the common rollback to that very checkpoint. They need to be known by the job's progress, which a restore keeps, and not by its version.

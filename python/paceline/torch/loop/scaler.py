@@ -1,7 +1,6 @@
 """Keeps a script's GradScaler where DDP's would be, which sees every rank's overflows."""
 
 import math
-from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -33,9 +32,13 @@ class Scaler:
     """
 
     def __init__(
-        self, scaler: GradScaler | None, optimizer: torch.optim.Optimizer, gradients: Gradients, run_has_trained: Callable[[], bool],
+        self,
+        scaler: GradScaler | None,
+        optimizer: torch.optim.Optimizer,
+        gradients: Gradients,
+        is_restart: bool,
     ) -> None:
-        self._run_has_trained = run_has_trained
+        self._is_restart = is_restart
         self._scaler, self._optimizer, self._gradients = scaler, optimizer, gradients
         self._own = LossScale(_NO_SCALE, 0, False)  # For the step in hand, or else the next.
         self._is_finite: bool | None = None  # What is in .grad, once that is unscaled.
@@ -59,7 +62,7 @@ class Scaler:
         if fleet is None or fleet.scale == _NO_SCALE:
             return
         # Below 1, it has met gradients that no scale cures, and the script may have been mended.
-        if has_begun or (fleet.scale >= 1 and self._run_has_trained()):
+        if has_begun or (fleet.scale >= 1 and self._is_restart):
             self._own = self._after(fleet)
 
     def reset(self) -> None:
