@@ -356,9 +356,13 @@ void Ledger::RestorePosition(const pb::WorkerRecord& saved) {
   worker.set_trained_below(saved.trained_below());
   worker.set_trained_by(saved.trained_by());
   RestoreTurn(state_, worker, saved);
-  if (replacing()) {
-    worker.set_own_batch_version(
-        WithBatchesBack(worker.own_batch_version(), saved.own_batch_version(), state_));
+  const Version known = std::max(worker.own_batch_version(), state_.archived_own_batch_version());
+  if (!replacing() || WithBatchesBack(known, saved.own_batch_version(), state_) == known) return;
+  // The name's present process can go back only to its own batches, or to a cursor.
+  if (saved.trained_by() == worker.session() || saved.has_cursor()) {
+    worker.set_own_batch_version(version());
+  } else {
+    state_.set_archived_own_batch_version(version());
   }
 }
 
