@@ -7,7 +7,7 @@ import paceline
 import paceline.torch as pt
 
 
-def scales_of(job, name, overflows=0, skips=0, run=None, init_scale=1024.0):
+def scales_of(job, name, overflows=0, skips=0, run="", init_scale=1024.0):
     model = torch.nn.Linear(1, 1)
     scaler, scales = torch.amp.GradScaler("cpu", init_scale), []
     with paceline.connect(job) as worker:
@@ -37,7 +37,7 @@ def test_a_relaunch_and_a_restore_go_on_from_the_scale(mode, skips, tmp_path):
         assert scales_of(job, "second") == [256] * 5
 
 
-@pytest.mark.parametrize(("first_scale", "run"), [(64.0, "next"), (2.0, None)])
+@pytest.mark.parametrize(("first_scale", "run"), [(64.0, "next"), (2.0, "")])
 def test_a_new_run_and_a_scale_that_has_collapsed_begin_afresh(job, first_scale, run):
     scales_of(job, "first", 3, init_scale=first_scale)
     assert scales_of(job, "second", run=run) == [1024] * 5
