@@ -17,7 +17,7 @@ class MaxRows : public LedgerTest {
     spec.set_dim(1);
     spec.set_max_rows(max_rows);
     spec.set_min_count(min_count);
-    return Run();
+    return Error();
   }
 
   pb::TableChange& Change(const std::string& name) {
@@ -26,7 +26,7 @@ class MaxRows : public LedgerTest {
     return change;
   }
 
-  std::string Run() {
+  std::string Error() {
     next_.set_capacity_bytes(uint64_t{72} << 20);
     Commit();
     return LastOutcome().error();
@@ -38,7 +38,7 @@ TEST_F(MaxRows, CountsTakeTheirShare) {
   EXPECT_THAT(Declare("ids", 4'000'000, 2), HasSubstr("no room for 4000000 rows"));
   EXPECT_EQ(Declare("ids", 4'000'000), "");
   Change("ids").set_min_count(2);
-  EXPECT_THAT(Run(), HasSubstr("no room for 4000000 rows"));
+  EXPECT_THAT(Error(), HasSubstr("no room for 4000000 rows"));
 }
 
 TEST_F(MaxRows, TablesShareTheRoom) {
@@ -56,9 +56,9 @@ TEST_F(MaxRows, BoundsFromEarlierRulesStandAndCanBeLowered) {
   rules_ = kRules;
   EXPECT_EQ(Declare("second", 5'000'000), "");
   Change("first").set_max_rows(4'000'000);
-  EXPECT_EQ(Run(), "");
+  EXPECT_EQ(Error(), "");
   Change("first").set_max_rows(4'000'001);
-  EXPECT_THAT(Run(), HasSubstr("no room"));
+  EXPECT_THAT(Error(), HasSubstr("no room"));
 }
 
 }  // namespace

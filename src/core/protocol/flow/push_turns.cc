@@ -286,6 +286,31 @@ bool PushTurns::HasMemoryFor(size_t bytes, bool granted) {
   return fits || HeldBytes() == 0;
 }
 
+// The tables may have grown since it asked. A clock is judged once its slices are folded.
+bool PushTurns::RefuseIfHopeless(const Turn& turn) {
+  const bool is_alone = !turn.cost.FitsIn(Room());
+  const RoundCost cost = is_alone ? turn.cost : staging_area_.cost() + turn.cost;
+  if (!is_alone && (!ledger_.InLockstep() || cost.FitsIn(Room()) || staging_area_.SumUnnamed(1)))
+    return false;
+  RefuseRound(turn.peer, turn.request.envelope.stage(), cost, is_alone);
+  return true;
+}
+
+// For a turn that lacks memory.
+bool PushTurns::KeepsWaiting(const Turn& turn, bool fits_round) {
+  // Or else every round would be as small as memory, and its delta would cost the link as much.
+  if (!staging_area_.RoundsFail()) {
+    staging_area_.Fold(std::max(staging_bytes_ / 2, kSlicesInSmallSum * largest_slice_));
+  }
+  // A grant is honoured even if stalled steps have the room that was kept, one slice at a time.
+  const pb::Stage& ask = turn.request.envelope.stage();
+  const Turn* last = turns_.Find(last_arrival_);
+  const bool is_busy = turns_.granted().transfers > 0 || (last && last->state == State::kArrived);
+  if (ask.priority().granted() && !is_busy && (fits_round || !AwaitsCommit())) return false;
+  if (!std::exchange(lacks_memory_, true)) Answer(turn.peer, ask, pb::Receipt::FULL);
+  return true;
+}
+
 void PushTurns::GrantTurns() {
   while (Turn* turn = turns_.Next()) {
     const pb::Stage& ask = turn->request.envelope.stage();
@@ -296,34 +321,15 @@ void PushTurns::GrantTurns() {
     }
     const bool granted = ask.priority().granted();
     const bool fits_round = HasRoomInRound(turn->cost, granted);
-    if (!fits_round && !turn->cost.FitsIn(Room())) {  // The tables have grown since it asked.
-      RefuseRound(turn->peer, ask, turn->cost, /*is_alone=*/true);
-      continue;
-    }
+    if (!fits_round && RefuseIfHopeless(*turn)) continue;
     if (!fits_round || !HasMemoryFor(turn->bytes, granted)) {
       // Nothing commits before the whole clock is here, and it may be larger than memory.
       if (ledger_.InLockstep() && staging_area_.SumUnnamed(turn->bytes)) {
         staging_area_.Fold(SIZE_MAX);
         break;
       }
-      if (ledger_.InLockstep() && !fits_round) {
-        const RoundCost clock = staging_area_.cost() + turn->cost;
-        if (clock.FitsIn(Room())) break;  // Those on their way may share their rows.
-        RefuseRound(turn->peer, ask, clock, /*is_alone=*/false);
-        continue;
-      }
-      // Or else every round would be as small as memory, and its delta would cost the link as much.
-      if (!staging_area_.RoundsFail()) {
-        staging_area_.Fold(std::max(staging_bytes_ / 2, kSlicesInSmallSum * largest_slice_));
-      }
-      // A grant is honoured even if stalled steps have the room that was kept, one slice at a time.
-      const Turn* last = turns_.Find(last_arrival_);
-      const bool is_busy =
-          turns_.granted().transfers > 0 || (last && last->state == State::kArrived);
-      if (!granted || is_busy || (!fits_round && AwaitsCommit())) {
-        if (!std::exchange(lacks_memory_, true)) Answer(turn->peer, ask, pb::Receipt::FULL);
-        return;
-      }
+      if (ledger_.InLockstep() && !fits_round) break;  // Those on their way may share their rows.
+      if (KeepsWaiting(*turn, fits_round)) return;
     }
     turns_.Grant(*turn);
     round_full_since_.reset();

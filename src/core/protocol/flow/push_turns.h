@@ -51,6 +51,8 @@ class PushTurns {
   size_t KeptBytes() const;
   size_t KeptBytesFor(const pb::Stage& stage);
   bool HasMemoryFor(size_t bytes, bool granted);
+  bool RefuseIfHopeless(const Turn& turn);
+  bool KeepsWaiting(const Turn& turn, bool fits_round);
   void GrantTurns();
 
   uint32_t shard_;

@@ -63,8 +63,7 @@ void LentImages::MakeRoom(const Change& change, const Shard& shard, const Limits
   const size_t tables = std::min(most, shard.bytes());
   const size_t room_for_checkpoint = most - tables + std::min(tables, most / 5);
   size_t needed = 0;
-  // Pushes and reads stop at the ceiling, and half of what lies above it may go to images.
-  int64_t free = limits.free + static_cast<int64_t>(limits.usable / 14 - change.scratch);
+  int64_t free = limits.Spare() - static_cast<int64_t>(change.scratch);
   for (const auto& [rank, image, bytes] : images) {
     const size_t limit = rank.second == Use::kRebuild ? room
                          : rank.second == Use::kStandby

@@ -40,6 +40,9 @@ class LentImages {
     size_t tables_and_pins = SIZE_MAX;
     size_t usable = SIZE_MAX;  // For those, the images and the round together.
     int64_t free = 0;          // As measured before the round, whoever has taken the rest.
+
+    // Pushes and reads stop at the ceiling, and half of what lies above it may go to copies.
+    int64_t Spare() const { return free + static_cast<int64_t>(usable / 14); }
   };
 
   void Add(const std::shared_ptr<LentImage>& image, const Shard& shard);
