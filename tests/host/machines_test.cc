@@ -93,6 +93,24 @@ TEST_F(SpareMachine, TakesOverEveryRoleForGood) {
   ExpectCount(steps + 1);
 }
 
+TEST_F(SpareMachine, OneThatIsAddedAfterALossNeedsNoRestartOfAHost) {
+  Found(1);
+  const Job whole = LoadJob(job());
+  Job without = whole;
+  std::erase_if(without.etcd_members, [](const NodeSpec& member) { return member.spare; });
+  without.etcd.endpoints = without.EtcdMemberUrls();
+  for (const size_t machine : {0, 1, 2, 3}) SwitchOff(machine);
+  SaveJob(without);
+  for (const size_t machine : {0, 1, 2, 3}) SwitchOn(machine);
+  PushOne();
+  SwitchOff(0);
+  SaveJob(whole);
+  Succeed({"set", "replace_timeout=4"});
+  AwaitStatus("its seat", [&](const json& status) {
+    return HostsInRole(status, "etcd").contains(HostName(3));
+  });
+}
+
 TEST_F(SpareMachine, TheReplacedOneStaysRetiredOnceAReshardHasDroppedItsServers) {
   Found(1);
   ASSERT_NO_FATAL_FAILURE(Replace(0));

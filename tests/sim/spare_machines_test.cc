@@ -82,6 +82,21 @@ TEST_F(SpareMachines, OneThatReturnsGetsNoRoleEvenIfOneIsFree) {
   ExpectAllIsThere();
 }
 
+TEST_F(SpareMachines, TheCoordinatorOfOneThatReturnsNeverLeads) {
+  StartMachines(1);
+  machines_->CutPower(0);
+  RunFor(10s);
+  machines_->SwitchOn(0);
+  for (int failover = 0; failover < 4; ++failover) {
+    RunFor(3s);
+    CoordinatorProcess& leader = job_->ActiveCoordinator();
+    leader.Kill();
+    AwaitProgress();
+    EXPECT_NE(&job_->ActiveCoordinator(), &job_->coordinators().front());
+    leader.Start();
+  }
+}
+
 TEST_F(SpareMachines, OldDisksOfTheFirstThreeWaitForTheSpares) {
   StartMachines();
   std::vector<Machines::DiskImage> old_disks;

@@ -31,6 +31,13 @@ Job LoadForHosts(const std::string& path) {
   return job;
 }
 
+bool HasNewMember(const Job& job, const Job& before) {
+  return std::ranges::any_of(job.etcd_members, [&](const NodeSpec& member) {
+    return member.spare &&
+           std::ranges::count(before.etcd_members, member.name, &NodeSpec::name) == 0;
+  });
+}
+
 // Holds a name that the kernel frees when this process ends, and needs no folder to write in.
 std::shared_ptr<void> ClaimHost(const Job& job, const std::string& host) {
   struct Claim {
@@ -78,8 +85,10 @@ void Supervisor::Tend() {
       Job changed = LoadForHosts(job_.file);
       if (changed.credentials.job_id != job_.credentials.job_id)
         throw InvalidArgument("it is now another job's");
+      const bool has_new_member = HasNewMember(changed, job_);
       job_ = std::move(changed);
       FollowJobFile();
+      if (has_new_member) StopCoordinators();
       job_file_error_.clear();
     }
   } catch (const Error& error) {
@@ -119,6 +128,17 @@ void Supervisor::FollowJobFile() {
   }
   std::erase_if(children_, is_retired);
   std::erase_if(etcd_, is_retired);
+}
+
+// They read the members of etcd only as they start. The job may need the new one just when no host
+// can be restarted.
+void Supervisor::StopCoordinators() {
+  for (auto& [name, child] : children_) {
+    if (child.kind != NodeKind::kCoordinator || !child.process) continue;
+    spdlog::info("restarting {}, since the job file has a new spare member of etcd", name);
+    StopProcesses({&*child.process, 1}, SIGTERM);
+    child.process.reset();
+  }
 }
 
 void Supervisor::Revive(const std::string& name, Child& child) {

@@ -34,6 +34,7 @@ class Supervisor {
   };
 
   void FollowJobFile();
+  void StopCoordinators();
   void Revive(const std::string& name, Child& child);
 
   Job job_;

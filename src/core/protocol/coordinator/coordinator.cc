@@ -2,6 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
+#include "core/base/host_name.h"
+#include "core/protocol/coordinator/lost_machines.h"
 #include "core/protocol/timing/views.h"
 
 namespace paceline {
@@ -29,6 +33,19 @@ std::optional<uint32_t> LayoutOfSender(const pb::Envelope& envelope) {
   return std::nullopt;
 }
 
+// None without the bundled etcd on several hosts.
+std::vector<std::string> ServersBeside(const CoordinatorConfig& config) {
+  const auto self = std::ranges::find(config.coordinators, config.name, &pb::Node::name);
+  std::vector<std::string> names;
+  if (config.etcd_members.empty() || self == config.coordinators.end()) return names;
+  const auto add = [&](const pb::Node& server) {
+    if (OnOneHost(server.address(), self->address())) names.push_back(server.name());
+  };
+  std::ranges::for_each(std::views::join(config.shards), add);
+  std::ranges::for_each(config.spares, add);
+  return names;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(CoordinatorConfig config, CoordinatorHost& host)
@@ -36,6 +53,7 @@ Coordinator::Coordinator(CoordinatorConfig config, CoordinatorHost& host)
       host_(host),
       roster_(config_, host),
       keeper_(config_, host, [this] { OnRecordChanged(); }),
+      neighbours_(ServersBeside(config_)),
       ticked_(host.Now()) {}
 
 void Coordinator::OnMessage(Sender from, Message message) {
@@ -213,6 +231,7 @@ void Coordinator::Tick() {
            strays_.Count(host_.Now(), keeper_.record().live_workers(), roster_.LongestRoundTrip()),
        .holder_heard = roster_.holder_heard(),
        .hears_cut_replica = roster_.HearsOneCutFromHolder(keeper_.record().awaited()),
+       .is_retired = IsRetired(),
        .awaited = recovery_ ? recovery_->awaited() : 0});
   if (EtcdSeats seats = SeatsOf(config_.etcd_members, keeper_.record().successions());
       seats != seats_) {
@@ -255,14 +274,28 @@ void Coordinator::FollowLayout(const pb::Layout& recorded) {
   for (const pb::Layout::Shard& shard : layout.shards())
     config_.shards.emplace_back(shard.replicas().begin(), shard.replicas().end());
   config_.spares.assign(layout.spares().begin(), layout.spares().end());
+  if (auto servers = ServersBeside(config_); !servers.empty()) neighbours_ = std::move(servers);
   roster_.ForgetAll();
   keeper_.ForgetEarlierLayout();
   keeper_.Resign(keeper_.record().generation());
 }
 
+// A retired machine gets no more job files, so it may not know etcd's members. With others like it,
+// it may even have founded a second etcd, whose record it has restored from the replicas.
+bool Coordinator::IsRetired() const {
+  return !neighbours_.empty() && std::ranges::all_of(neighbours_, [this](const std::string& name) {
+    return paceline::IsRetired(name, keeper_.record().slot_map().releases());
+  });
+}
+
 void Coordinator::FollowGeneration() {
   FollowLayout(keeper_.record().slot_map().layout());
   if (recovery_ && recovery_->refused_by() != 0) keeper_.Resign(recovery_->refused_by());
+  if (keeper_.generation() != 0 && IsRetired()) {
+    host_.Log("this machine is retired, so another coordinator must lead");
+    keeper_.SayFarewell();
+    keeper_.Resign(keeper_.generation());
+  }
   if (generation_ != keeper_.generation()) {
     if (generation_ != 0) host_.Log(fmt::format("generation {} is over", generation_));
     generation_ = keeper_.generation();
@@ -330,7 +363,7 @@ pb::Status Coordinator::Status(const pb::StatusRequest& request) const {
   } else {
     const bool lacks_etcd = keeper_.Silence() > timing::kNoticeableRecordSilence;
     status.set_waiting_for(lacks_etcd ? "etcd does not answer" : "an active coordinator");
-    status.set_cut_off(lacks_etcd || roster_.CutOff());
+    status.set_cut_off(lacks_etcd || roster_.CutOff() || IsRetired());
   }
   return status;
 }

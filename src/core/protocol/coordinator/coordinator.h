@@ -43,6 +43,7 @@ class Coordinator {
   void OnStatusRequest(Sender from, const pb::StatusRequest& request);
   void OnRecordChanged();
   void Resign(uint64_t generation_seen);
+  bool IsRetired() const;
   void FollowGeneration();
   void FollowLayout(const pb::Layout& recorded);
 
@@ -53,6 +54,8 @@ class Coordinator {
   RecordKeeper keeper_;
   MachineHealth health_{config_, host_, roster_};
   Leaders leaders_{config_, host_, roster_, keeper_, health_};
+  std::vector<std::string>
+      neighbours_;  // Its machine's servers, in the latest layout that has any.
   uint64_t generation_ = 0;
   EtcdSeats seats_;
   std::optional<Recovery> recovery_;

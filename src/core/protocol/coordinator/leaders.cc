@@ -33,7 +33,8 @@ void Leaders::Tick(bool sequences) {
 void Leaders::Report(Meters meters) {
   pb::StandbyBeat beat;
   *beat.mutable_meters() = std::move(meters);
-  beat.set_could_lead(!roster_.CutOff() && keeper_.Silence() < timing::kRecordSilence &&
+  beat.set_could_lead(!roster_.CutOff() && !keeper_.is_retired() &&
+                      keeper_.Silence() < timing::kRecordSilence &&
                       Misfit(config_, keeper_.record().slot_map()).empty() &&
                       health_.IsFit(PeerOfNode(config_.name), kCoordinate));
   keeper_.set_standby_beat(std::move(beat));

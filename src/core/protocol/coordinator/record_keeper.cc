@@ -161,6 +161,7 @@ bool RecordKeeper::BetterPlaced() const {
 }
 
 bool RecordKeeper::ShouldClaim(Time asked) const {
+  if (standing_.is_retired) return false;
   if (given_up_ == record_.generation()) return true;
   // No predecessor takes the record from this process, so a namesake that has is given its time.
   const bool may_be_twin = TwinLeads() || (HeldByNamesake() && writes_done_ > 0);

@@ -33,6 +33,7 @@ class RecordKeeper {
     size_t stray_workers = 0;
     std::optional<Time> holder_heard;  // By any replica.
     bool hears_cut_replica = false;    // A replica that the holder does not reach.
+    bool is_retired = false;           // Its machine has been replaced, so it claims nothing.
     Peer awaited = 0;                  // A silent server that its own recovery waits for.
   };
 
@@ -56,6 +57,7 @@ class RecordKeeper {
   const pb::CommitRecord& record() const { return record_; }
   // Whether etcd has run without a break since it took the commit. If not, that is only a floor.
   bool Proved() const { return life_ != 0 && record_.provenance().life() == life_; }
+  bool is_retired() const { return standing_.is_retired; }
   // How long etcd has left a request unanswered.
   Duration Silence() const;
 
