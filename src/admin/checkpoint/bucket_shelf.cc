@@ -65,6 +65,16 @@ void RemoveWhole(const Location& folder) {
   Remove(ClaimOf(folder));
 }
 
+// Call it with the notice of a removal up.
+bool IsHeld(const Location& folder) {
+  const std::optional<Location> rollback = NoticeInBucket::Find(folder, kRollback);
+  if (rollback) {
+    spdlog::warn("{} stays, since a rollback is loading it. If that has died, remove {}",
+                 folder.string(), rollback->string());
+  }
+  return rollback.has_value();
+}
+
 std::string ClaimUnused(const Location& folder) {
   if (Checkpoint::IsAt(folder) || folder.IsFile()) RefuseUsedFolder(folder);
   const Location claim = ClaimOf(folder);
@@ -90,8 +100,9 @@ class DraftInBucket final : public CheckpointDraft {
     // An index whose upload seemed to fail may arrive all the same, and needs its shards then.
     if (stage_ == Stage::kSendingIndex) return;
     try {
-      if (!HoldsClaim()) return;
-      if (stage_ == Stage::kSendingShards) RemoveShardFiles(folder_);
+      // A rotation may have taken it for dead, and cleared the folder before its last shard came.
+      if (!HoldsClaim() && (stage_ != Stage::kSendingShards || !ClaimAgain())) return;
+      if (stage_ == Stage::kSendingShards && !Checkpoint::IsAt(folder_)) RemoveShardFiles(folder_);
       Remove(ClaimOf(folder_));
     } catch (const std::exception& error) {
       spdlog::warn("{} is left behind: {}", ClaimOf(folder_).string(), error.what());
@@ -116,6 +127,7 @@ class DraftInBucket final : public CheckpointDraft {
   enum class Stage : uint8_t { kSendingShards, kSendingIndex, kPublished };
 
   bool HoldsClaim() const { return folder_.bucket()->Holds(ClaimOf(folder_).key(), mark_); }
+  bool ClaimAgain() const { return folder_.bucket()->Claim(ClaimOf(folder_).key()).has_value(); }
 
   const Location folder_;
   const std::string mark_;
@@ -156,11 +168,7 @@ class InBucket final : public Shelf {
   void RemoveUnlessHeld(const Location& folder,
                         const std::function<bool()>& is_needed) const override {
     const NoticeInBucket removal(folder, kRemoval);
-    if (const std::optional<Location> rollback = NoticeInBucket::Find(folder, kRollback)) {
-      return spdlog::warn("{} stays, since a rollback is loading it. If that has died, remove {}",
-                          folder.string(), rollback->string());
-    }
-    if (!is_needed()) RemoveWhole(folder);
+    if (!IsHeld(folder) && !is_needed()) RemoveWhole(folder);
   }
 
   void RemoveLeftOvers(const Location& series) const override {
@@ -171,7 +179,10 @@ class InBucket final : public Shelf {
     }
   }
 
-  void Move(const Location& from, const Location& to) const override {
+  bool MoveUnlessHeld(const Location& from, const Location& to,
+                      const std::function<bool()>& is_needed) const override {
+    const NoticeInBucket removal(from, kRemoval);
+    if (IsHeld(from) || is_needed()) return false;
     const auto copy = [&](const std::string& name) {
       to.bucket()->CopyIn(*(from / name).Open(), (to / name).key());
     };
@@ -183,6 +194,7 @@ class InBucket final : public Shelf {
     }
     copy(kIndexName);
     RemoveWhole(from);
+    return true;
   }
 };
 

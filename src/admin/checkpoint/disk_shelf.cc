@@ -212,8 +212,14 @@ class OnDisk final : public Shelf {
     RemoveIfPossible(removal->path());
   }
 
-  void Move(const Location& from, const Location& to) const override {
+  bool MoveUnlessHeld(const Location& from, const Location& to,
+                      const std::function<bool()>& is_needed) const override {
+    const File index(from.path() / kIndexName, O_RDWR);
+    if (!index.ExcludeHolders()) return false;
+    const Notice removal(from.path(), Notice::kRemoval);
+    if (IsHeldWithoutLock(from.path()) || is_needed()) return false;
     MoveFolder(from.path(), to.path(), kIndexName);
+    return true;
   }
 };
 

@@ -45,7 +45,9 @@ class Shelf {
   // `is_needed` is asked once it has no holder, and can get none.
   virtual void RemoveUnlessHeld(const Location& folder,
                                 const std::function<bool()>& is_needed) const = 0;
-  virtual void Move(const Location& from, const Location& to) const = 0;
+  // Likewise. False if it stays.
+  virtual bool MoveUnlessHeld(const Location& from, const Location& to,
+                              const std::function<bool()>& is_needed) const = 0;
 };
 
 const Shelf& DiskShelf();
