@@ -210,6 +210,17 @@ def test_an_export_that_names_no_job_replaces_no_file(team, capfd, monkeypatch):
     assert steps_in(team.follow().latest()) == 1
 
 
+def test_a_promotion_outlasts_the_folder_that_it_was_made_from(team, monkeypatch):
+    team.train()
+    team.export("monday")
+    (build := team.folder / "build").mkdir()
+    monkeypatch.chdir(build)
+    paceline.promote("../monday", team.job)
+    monkeypatch.chdir("/")
+    build.rmdir()
+    assert steps_in(team.follow().latest()) == 1
+
+
 @contextmanager
 def held_at(bucket, is_place, action):
     """Runs the action up to the first such request, and the rest of it after the block."""

@@ -10,6 +10,7 @@
 #include "client/serving/local_copy.h"
 #include "runtime/exports/export_chain.h"
 #include "runtime/exports/replacement_notice.h"
+#include "runtime/storage/local_path.h"
 
 namespace paceline {
 namespace {
@@ -63,7 +64,7 @@ pb::Promotion Promote(const std::string& path, std::optional<uint64_t> version,
     throw InvalidArgument(fmt::format("{} holds version {}, not {}. Nothing was promoted", path,
                                       mark.version, *version));
   }
-  const std::string whole_path = file.bucket() ? file.string() : absolute(file.path()).string();
+  const std::string whole_path = file.bucket() ? file.string() : WholePath(file.path()).string();
   if (!google::protobuf::internal::IsStructurallyValidUTF8(whole_path)) {
     throw InvalidArgument("the path of a promoted export must be UTF-8");
   }
