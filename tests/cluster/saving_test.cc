@@ -79,6 +79,17 @@ TEST_F(Saving, DownDoesNotCountAReplicaThatLacksTheLastSteps) {
   EXPECT_THAT(Succeed({"down"}), HasSubstr("no running replica of shard 0 held the last version"));
 }
 
+TEST_F(Saving, DownWaitsForReplicasThatAreStillStarting) {
+  Succeed({"down"});
+  const auto start_late = [](const LocalNode& node, Launch& launch) {
+    if (node.kind == NodeKind::kServer)
+      launch.arguments.insert(launch.arguments.begin(), {"sh", "-c", "sleep 5; exec \"$@\"", "-"});
+  };
+  LocalCluster slow = LocalCluster::Open(job(), {.owned = false, .edit = start_late});
+  EXPECT_THROW(slow.Up(1s), Error);
+  EXPECT_THAT(Succeed({"down"}), HasSubstr("Its data is kept"));
+}
+
 TEST_F(Saving, AMajorityThatHasCaughtUpIsEnoughWithoutEtcd) {
   for (const NodeSpec& member : cluster().job().etcd_members) cluster().Kill(member.name);
   EXPECT_THAT(Succeed({"down"}), HasSubstr("Its data is kept"));

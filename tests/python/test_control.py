@@ -58,6 +58,15 @@ def test_a_cluster_in_a_folder_keeps_its_data_and_has_one_holder(tmp_path):
         assert_array_equal(paceline.observe(job).read({"t": None})["t"], [1, 2])
 
 
+def test_a_cluster_in_memory_keeps_checkpoints_in_its_folder(tmp_path):
+    kept = paceline.local_cluster(**SMALL, durability="memory", folder=tmp_path / "job")
+    with kept as job, paceline.connect(job) as worker:
+        worker.dense("t", 2, values=np.float32([1, 2]))
+    with paceline.local_cluster(**SMALL) as job:
+        paceline.restore(tmp_path / "job/checkpoints", job)
+        assert_array_equal(paceline.observe(job).read({"t": None})["t"], [1, 2])
+
+
 def test_a_bad_option_is_named_and_leaves_no_folder(tmp_path, monkeypatch):
     monkeypatch.setenv("TMPDIR", str(tmp_path))
     for options, named in [({"workers": 3}, "workers"), ({"shards": 0}, "shard")]:

@@ -28,6 +28,7 @@ struct HoldOptions {
 void UpUntilReleased(LocalCluster& cluster, const HoldOptions& options) {
   const auto claim = cluster.ClaimNextServers();  // So that they end with it, as the others do.
   cluster.Up(FromSeconds(options.timeout));
+  if (!options.folder.empty()) StartCheckpointsIfDue(cluster);
   PrintJson({{"job", cluster.path()}});
   std::fflush(stdout);
   constexpr int kMillisBetweenLooks = 200;

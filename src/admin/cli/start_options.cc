@@ -30,4 +30,10 @@ void AddShapeOptions(CLI::App& app, ClusterShape& shape) {
       ->type_name("NAME=VALUE");
 }
 
+void StartCheckpointsIfDue(LocalCluster& cluster) {
+  const bool in_memory = cluster.job().durability == Durability::kMemory;
+  const double every = cluster.CheckpointSeconds().value_or(in_memory ? 600 : 0);
+  if (every > 0) cluster.StartCheckpoints(FromSeconds(every));
+}
+
 }  // namespace paceline

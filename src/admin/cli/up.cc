@@ -19,10 +19,7 @@ int Up(const UpOptions& options) {
   cluster.Up(FromSeconds(options.timeout));
   if (options.supervise) cluster.StartSupervisor();
   if (options.checkpoint_every) cluster.SetCheckpointSeconds(*options.checkpoint_every);
-  const bool in_memory = cluster.job().durability == Durability::kMemory;
-  if (const double every = cluster.CheckpointSeconds().value_or(in_memory ? 600 : 0); every > 0) {
-    cluster.StartCheckpoints(FromSeconds(every));
-  }
+  StartCheckpointsIfDue(cluster);
   const auto shards = cluster.job().ShardNodes();
   if (options.json) {
     PrintJson({{"job", cluster.path()}, {"shards", shards.size()}, {"replicas", shards[0].size()}});

@@ -17,6 +17,7 @@
 #include "admin/local_cluster/rescue.h"
 #include "admin/local_cluster/saving.h"
 #include "admin/process/pid_file.h"
+#include "admin/process/poll.h"
 #include "core/base/program_names.h"
 #include "runtime/config/certify.h"
 #include "runtime/config/files.h"
@@ -24,6 +25,7 @@
 #include "runtime/config/home.h"
 #include "runtime/config/rescue_notice.h"
 #include "runtime/storage/file.h"
+#include "runtime/storage/held_disk.h"
 
 namespace paceline {
 namespace {
@@ -342,9 +344,26 @@ std::string LocalCluster::SaveEveryShard(Duration timeout) const {
   for (const std::string& name : Running(NodeKind::kServer)) {
     if (const std::optional<Process> server = Find(name)) servers.emplace(name, *server);
   }
-  const Saves saves = SaveServers(std::move(servers), timeout);
-  saves.RequireNoFailure();
-  return saves.WhatIsMissing(job_);
+  // An idle spare has no report either, but nor has it a replica's files.
+  const auto is_loading = [&](const ServerSpec& spec) {
+    const auto server = servers.find(spec.name);
+    return (spec.shard || exists(spec.data_dir / HeldDisk::kProof)) && server != servers.end() &&
+           server->second.Running() && !server->second.Paused() &&
+           !ReadSaveReport(server->second.pid());
+  };
+  const auto have_loaded = [&] {
+    return std::ranges::none_of(job_.ServersOfBothLayouts(), is_loading);
+  };
+  const auto save = [&] {
+    const Saves saves = SaveServers(servers, timeout);
+    saves.RequireNoFailure();
+    return saves.WhatIsMissing(job_);
+  };
+  const bool had_loaded = have_loaded();
+  std::string missing = save();
+  // One that is reading its disk can tell only afterwards what that holds.
+  if (missing.empty() || had_loaded || !PollUntil(have_loaded, timeout)) return missing;
+  return save();
 }
 
 void LocalCluster::Save(std::string_view name, Duration timeout) const {

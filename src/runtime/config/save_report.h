@@ -18,7 +18,7 @@ constexpr int kSaveSignal = SIGUSR1;
 struct SavedState {
   bool caught_up = false;
   uint64_t applied_version = 0;
-  uint64_t logged_round = 0;  // Only if it has caught up.
+  uint64_t logged_round = 0;
 };
 
 struct SaveReport {
