@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/model/constraint.h"
 #include "core/model/optimizer.h"
 
 namespace paceline {
@@ -17,7 +18,7 @@ constexpr uint64_t kFewestFloatsWorthRounding = 4096;
 // kAuto never does: they cost up to 0.6% of the loss. See journal/narrow-rows.md.
 constexpr uint32_t kNarrowestRowIn2Bits = 64;
 
-using Way = RoundingPolicy::Way;
+enum class Way : uint8_t { kPush, kRead };
 
 // Padding can take all that a rotation saves.
 bool GainsByRotation(uint32_t dim) { return RotatedRows{dim, 4}.row_bytes() * 5 <= (dim + 2) * 4; }
@@ -35,15 +36,15 @@ Encoding ForTower(const pb::TableSpec& spec, Bits bits, Way way) {
   return in_8_bits ? Encoding::kFloat8 : Encoding::kBf16;
 }
 
-// What kAuto stands for in this table, in a step that may be rounded.
-Bits Automatic(const pb::TableSpec& spec, Way way, bool has_previews) {
-  if (!Learns(spec.optimizer())) return Bits::k32;
-  if (spec.dim() == 0) return spec.size() >= kFewestFloatsWorthRounding ? Bits::k4 : Bits::k32;
-  // Only previews carry the hot rows apart, in 8 bits. Pushes in 4 bits halve a cold row's bytes,
-  // so ask for them if links limit a job. They have not passed the gate of loss, since an optimizer
-  // may enlarge their error. See journal/narrow-rows.md.
-  return has_previews && way == Way::kRead ? Bits::k4 : Bits::k8;
+// What kAuto stands for in a push that may be rounded. An optimizer may enlarge each value by its
+// own scale, so each keeps its own exponent. Reads stay exact, since nothing tells which digits of
+// a weight a model needs. See journal/exact-reads.md.
+Bits Automatic(const pb::TableSpec& spec) {
+  const bool is_small = spec.dim() == 0 && spec.size() < kFewestFloatsWorthRounding;
+  return Learns(spec.optimizer()) && !is_small ? Bits::k16 : Bits::k32;
 }
+
+Bits OfReads(Bits asked) { return asked == Bits::kAuto ? Bits::k32 : asked; }
 
 Encoding Coarsest(const pb::TableSpec& spec, Bits bits, Way way) {
   if (bits == Bits::k32) return spec.bf16() ? Encoding::kBf16 : Encoding::kFloat32;
@@ -72,65 +73,62 @@ RoundingPolicy::Choice& RoundingPolicy::ChoiceFor(const Session& session,
   if (choice.declared_at != 0 && declared_at > session.view().rolled_back_at())
     choice.bits = Bits::k32;
   choice.declared_at = declared_at;
-  choice.is_trained = false;
   return choice;
 }
 
-void RoundingPolicy::Set(const std::string& table, Bits bits) {
+bool RoundingPolicy::Set(const std::string& table, Bits bits) {
   ParseBits(FormatBits(bits));  // The C API can give any number.
-  driver_.With([&](const Session& session) {
-    Choice& choice = ChoiceFor(session, table);
-    if (std::exchange(choice.bits, bits) != bits) choice.is_trained = false;
+  return driver_.With([&](const Session& session) {
+    return OfReads(bits) > OfReads(std::exchange(ChoiceFor(session, table).bits, bits));
   });
 }
 
-// Lockstep and a lone worker promise the result of one process, and loopback has bytes to spare.
-Encoding RoundingPolicy::Mark(const pb::TableSpec& spec, Bits bits, Way way, Session& session,
-                              const OpenStep& step) const {
-  if (bits != Bits::kAuto) return Coarsest(spec, bits, way);
-  const bool rounds =
-      driver_.has_links() && step.bound != kLockstep && session.view().live_workers() > 1;
-  return Coarsest(
-      spec, rounds ? Automatic(spec, way, session.membership().WantsHints()) : Bits::k32, way);
-}
-
-void RoundingPolicy::MarkPush(std::span<TableRows> tables, const OpenStep& step) {
-  driver_.With([&](Session& session) {
+std::vector<TableId> RoundingPolicy::MarkPush(std::span<TableRows> tables, const OpenStep& step) {
+  return driver_.With([&](const Session& session) {
+    // Lockstep and a lone worker promise the result of one process, and loopback has bytes to spare.
+    const bool rounds =
+        driver_.has_links() && step.bound != kLockstep && session.view().live_workers() > 1;
+    std::vector<TableId> read_exactly;
     for (TableRows& table : tables) {
-      const Bits asked = ChoiceFor(session, table.spec->name()).bits;
-      table.coarsest = Mark(*table.spec, asked, Way::kPush, session, step);
+      const pb::TableSpec& spec = *table.spec;
+      const Bits asked = ChoiceFor(session, spec.name()).bits;
+      const Bits bits = asked == Bits::kAuto && rounds ? Automatic(spec) : OfReads(asked);
+      table.coarsest = Coarsest(spec, bits, Way::kPush);
+      if (table.coarsest != Encoding::kFloat32 &&
+          Coarsest(spec, OfReads(asked), Way::kRead) == Encoding::kFloat32)
+        read_exactly.push_back(TableIdOf(spec.name()));
     }
+    return read_exactly;
   });
 }
 
-void RoundingPolicy::NotePush(std::span<const TableRows> tables, const OpenStep& step) {
+void RoundingPolicy::MarkRead(std::span<TableKeys> tables) {
   driver_.With([&](const Session& session) {
-    for (const TableRows& table : tables) {
-      const std::string& name = table.spec->name();
-      if (table.lr > 0 && !table.values.empty() &&
-          !session.DroppedAfter(TableIdOf(name), step.version))
-        ChoiceFor(session, name).is_trained = true;
+    for (TableKeys& table : tables) {
+      const Bits asked = ChoiceFor(session, table.spec->name()).bits;
+      table.coarsest = Coarsest(*table.spec, OfReads(asked), Way::kRead);
     }
   });
 }
 
-bool RoundingPolicy::MarkRead(std::span<TableKeys> tables, const OpenStep& step) {
-  return driver_.With([&](Session& session) {
-    bool is_finer = false;
-    for (TableKeys& table : tables) {
-      Choice& choice = ChoiceFor(session, table.spec->name());
-      // A table that is not trained may hold data, such as ids, which must keep every digit.
-      const Bits asked = choice.bits == Bits::kAuto && !choice.is_trained ? Bits::k32 : choice.bits;
-      table.coarsest = Mark(*table.spec, asked, Way::kRead, session, step);
-      // A step has yet to ask for its preview when it reads, so only the rows that it fetches early
-      // go in 4 bits. Going back to 8 is no reason to fetch those again.
-      const Encoding allowed = asked == Bits::kAuto && table.coarsest == Encoding::kInt8
-                                   ? std::max(choice.last_read, table.coarsest)
-                                   : table.coarsest;
-      is_finer |= allowed < std::exchange(choice.last_read, allowed);
-    }
-    return is_finer;
-  });
+void KeepWithinConstraints(std::span<const TableKeys> tables, Read::State& read) {
+  for (const TableKeys& table : tables) {
+    const pb::TableSpec& spec = *table.spec;
+    if (table.coarsest == Encoding::kFloat32 || !IsConstrained(spec)) continue;
+    const TableId id = TableIdOf(spec.name());
+    Bytes& values = read.values.at(id);
+    if (values.empty()) continue;
+    const Buffer own(values.size());  // Neighbours, or later reads, may share the values.
+    const std::span<float> weights = own.As<float>();
+    std::ranges::copy(values.As<float>(), weights.begin());
+    const size_t row = spec.max_norm() == 0 ? weights.size()
+                       : spec.dim() > 0     ? spec.dim()
+                                            : spec.size() / spec.shape(0);
+    const Constraint constraint(spec);
+    for (size_t at = 0; at < weights.size(); at += row) constraint.Apply(weights.subspan(at, row));
+    values = own.Share();
+    read.shared.erase(id);
+  }
 }
 
 }  // namespace paceline

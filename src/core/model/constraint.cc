@@ -161,6 +161,13 @@ bool Constraint::Apply(std::span<float> weights) const {
   return (max_norm_ > 0 && LimitNorm(weights)) || clamped;
 }
 
+void Constraint::ApplyBeforePacking(std::span<float> row) const {
+  Constraint inner = *this;
+  inner.packed_ = false;
+  inner.max_norm_ /= kBf16Growth;
+  inner.Apply(row);
+}
+
 bool Constraint::LimitNorm(std::span<float> row) const {
   const double most = max_norm_ * max_norm_;
   const double squares = SquaredNorm(row);

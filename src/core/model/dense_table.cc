@@ -11,6 +11,17 @@
 #include "core/model/work_sharing.h"
 
 namespace paceline {
+namespace {
+
+// Its floats, which nobody shares any longer.
+std::span<float> Owned(Page& page) {
+  const Page old = page.Detach();
+  std::ranges::copy(old.floats(), page.floats().begin());
+  return page.floats();
+}
+
+}  // namespace
+
 class DenseTable::Pinned final : public PinnedTable {
  public:
   explicit Pinned(const DenseTable& table) : table_(table), weights_(table.planes_.front()) {}
@@ -172,12 +183,24 @@ uint64_t DenseTable::Assign(const Section& section, int64_t /*clock*/) {
   return Fingerprint(section.values, Mix(id() + section.first) + section.plane);
 }
 
+uint64_t DenseTable::Adopt(const Section& assigned, const UpdateRule& adoption) {
+  uint64_t fingerprint = 0;
+  for (size_t done = 0; done < assigned.rows;) {
+    const size_t at = assigned.first - stripe_.begin + done;
+    const size_t count = std::min(kPartFloats - at % kPartFloats, assigned.rows - done);
+    Planes runs = {};
+    for (size_t plane = 0; plane < planes_.size(); ++plane)
+      runs[plane] = &Owned(planes_[plane][at / kPartFloats])[at % kPartFloats];
+    adoption.Apply(assigned.values.subspan(done, count), runs);
+    fingerprint += Fingerprint({runs[1], count}, id() + at);
+    done += count;
+  }
+  return fingerprint;
+}
+
 void DenseTable::WriteRun(uint32_t plane, size_t at, std::span<const float> values) {
   for (std::span<const float> rest = values; !rest.empty();) {
-    Page& page = planes_[plane][at / kPartFloats];
-    const Page old = page.Detach();
-    std::ranges::copy(old.floats(), page.floats().begin());
-    const std::span<float> room = page.floats().subspan(at % kPartFloats);
+    const std::span<float> room = Owned(planes_[plane][at / kPartFloats]).subspan(at % kPartFloats);
     const size_t count = std::min(room.size(), rest.size());
     std::copy_n(rest.begin(), count, room.begin());
     rest = rest.subspan(count);

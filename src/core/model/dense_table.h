@@ -18,6 +18,7 @@ class DenseTable : public StoredTable {
   uint64_t Apply(std::span<const Section> delta, const TableUpdate& update,
                  const Parallel& parallel) override;
   uint64_t Assign(const Section& section, int64_t clock) override;
+  uint64_t Adopt(const Section& assigned, const UpdateRule& adoption) override;
   void ChangeOptimizer(const pb::TableSpec& spec, bool resets_state,
                        const Parallel& parallel) override;
   void PlanAnswer(const Section& query, Drafts& answer) const override;

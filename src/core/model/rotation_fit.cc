@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kSampleRows = 64;
 constexpr int32_t kMostOctavesApart = 3;
 constexpr int32_t kOctavesOfZero = 8;  // So that a few zeros, as from dropout, count for little.
-constexpr size_t kFewestRowsWithAMean = 8;
+constexpr size_t kFewestRowsToJudge = 8;
 constexpr double kMostSquaresInMean = 0.9;
 
 using Sample = std::span<const float* const>;
@@ -51,12 +51,13 @@ bool AreMostlyTheirMean(Sample rows, uint32_t width) {
     in_mean += sums[i] * sums[i] / static_cast<double>(rows.size());
     in_all += squares[i];
   }
-  return rows.size() >= kFewestRowsWithAMean && in_mean > kMostSquaresInMean * in_all;
+  return in_mean > kMostSquaresInMean * in_all;
 }
 
 }  // namespace
 
 PACELINE_VECTORIZED bool BearRotation(std::span<const float* const> rows, uint32_t width) {
+  if (rows.size() < kFewestRowsToJudge) return false;
   std::vector<const float*> sample(std::min(kSampleRows, rows.size()));
   for (size_t i = 0; i < sample.size(); ++i) sample[i] = rows[i * rows.size() / sample.size()];
   return HaveEvenColumns(sample, width) && !AreMostlyTheirMean(sample, width);

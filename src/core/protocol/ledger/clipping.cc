@@ -3,6 +3,8 @@
 
 #include <ranges>
 
+#include "core/protocol/ledger/rules.h"
+
 namespace paceline {
 namespace {
 
@@ -10,15 +12,56 @@ constexpr double kTorchEpsilon = 1e-6;  // As in clip_grad_norm_.
 constexpr double kAutoTimesRunningNorm = 2;
 constexpr double kRunningClocks = 20;
 constexpr int kMostRoundsKept = 64;
+constexpr double kJump = 2;       // A swing grows by less in a clock,
+constexpr double kFarAbove = 10;  // and stays within so many times the limit.
 
-void Remember(pb::Clipping& past, double squared_norm, double share) {
+using Round = pb::Clipping::Round;
+
+// The automatic clip is for swings, which grow from clock to clock. A rare label makes a lone spike
+// instead, and to cut each of those would teach the model that the label never comes. So a norm
+// that jumps out of a calm may be as large as any that did so before, and fell back at once. See
+// journal/rare-norms.md.
+bool Jumps(double calm, double norm, double usual_limit) {
+  return calm <= usual_limit && norm > usual_limit && norm > kJump * calm;
+}
+
+double SpikeAllowed(const pb::Clipping& past, const Round& round) {
+  if (round.jumped()) return past.largest_jump();
+  const Round& before = past.rounds(0);  // The label may come in two clocks in a row.
+  return before.jumped() ? std::min(before.norm(), past.largest_jump()) : 0;
+}
+
+// The running norm follows clipped norms, and so would take hundreds of clocks to reach gradients
+// that stay far above it.
+double CaughtUp(const pb::Clipping& past, const Round& round) {
+  double least = round.squared_norm() / round.share();
+  for (const Round& it : past.rounds()) least = std::min(least, it.squared_norm() / it.share());
+  const double lasting = std::sqrt(least) / kAutoTimesRunningNorm;
+  return lasting > kFarAbove * past.running_norm() ? lasting : past.running_norm();
+}
+
+double ClipFactor(const pb::Manifest& manifest, double norm, double auto_limit) {
+  double factor = 1;
+  for (const pb::Step& step : manifest.steps()) {
+    if (step.clip_norm() > 0) {
+      factor = std::min(factor, step.clip_norm() / (norm + kTorchEpsilon));
+    } else if (step.clip_norm() == kAutoClip && auto_limit > 0 && norm > auto_limit) {
+      factor = std::min(factor, auto_limit / norm);
+    }
+  }
+  return factor;
+}
+
+void Remember(pb::Clipping& past, const Round& round, double usual_limit) {
   auto& rounds = *past.mutable_rounds();
-  pb::Clipping::Round& round = *rounds.Add();
-  round.set_squared_norm(squared_norm);
-  round.set_share(share);
+  *rounds.Add() = round;
   int kept = 0;
   for (double held = 0; held < 1 && kept < std::min(rounds.size(), kMostRoundsKept);) {
     held += rounds[rounds.size() - ++kept].share();
+  }
+  for (const Round& gone : rounds | std::views::take(rounds.size() - kept)) {
+    if (gone.jumped() && round.norm() <= usual_limit && gone.norm() > kJump * round.norm())
+      past.set_largest_jump(std::max(past.largest_jump(), gone.norm()));
   }
   rounds.DeleteSubrange(0, rounds.size() - kept);
 }
@@ -47,29 +90,28 @@ double NormOfClock(const pb::Clipping& past, double squared_norm, double share) 
   return share > 0 ? std::sqrt(squared_norm / share) : 0;
 }
 
-double ClipFactor(const pb::Clipping& past, const pb::Manifest& manifest, double norm) {
-  const double auto_limit = kAutoTimesRunningNorm * past.running_norm();
-  double factor = 1;
-  for (const pb::Step& step : manifest.steps()) {
-    if (step.clip_norm() > 0) {
-      factor = std::min(factor, step.clip_norm() / (norm + kTorchEpsilon));
-    } else if (step.clip_norm() == kAutoClip && auto_limit > 0 && norm > auto_limit) {
-      factor = std::min(factor, auto_limit / norm);
-    }
-  }
-  return factor;
-}
-
 double ClipRound(pb::Clipping& past, const pb::Manifest& manifest, const pb::Squares& squares,
-                 const RoundScale& scale) {
-  const double squared_norm =
-      squares.of_means() / (scale.clock_examples * scale.clock_examples) + squares.of_sums();
+                 const RoundScale& scale, uint32_t rules) {
+  Round round;
+  round.set_share(scale.share);
+  round.set_squared_norm(squares.of_means() / (scale.clock_examples * scale.clock_examples) +
+                         squares.of_sums());
   // Rounds with no gradient must not wear the running norm down to nothing.
-  if (squared_norm == 0 || scale.share == 0) return 1;
-  const double norm = NormOfClock(past, squared_norm, scale.share);
-  const double factor = ClipFactor(past, manifest, norm);
+  if (round.squared_norm() == 0 || scale.share == 0) return 1;
+  const double norm = NormOfClock(past, round.squared_norm(), scale.share);
+  double running_norm = past.running_norm();
+  double spike = 0;
+  if (rules >= kRulesWithRareNorms) round.set_norm(norm);
+  if (rules >= kRulesWithRareNorms && !past.rounds().empty()) {
+    running_norm = CaughtUp(past, round);
+    round.set_jumped(Jumps(past.rounds(0).norm(), norm, kAutoTimesRunningNorm * running_norm));
+    spike = SpikeAllowed(past, round);
+  }
+  const double usual = kAutoTimesRunningNorm * running_norm;
+  const double factor = ClipFactor(manifest, norm, std::max(usual, spike));
   if (!scale.skipped.empty()) return factor;
-  Remember(past, squared_norm, scale.share);
+  past.set_running_norm(running_norm);
+  Remember(past, round, usual);
   FollowNorm(past, norm * factor, scale.share);
   return factor;
 }
@@ -77,8 +119,9 @@ double ClipRound(pb::Clipping& past, const pb::Manifest& manifest, const pb::Squ
 bool IsSound(const pb::Clipping& past) {
   const auto is_amount = [](double value) { return value >= 0 && std::isfinite(value); };
   return is_amount(past.running_norm()) && is_amount(past.clocks()) &&
+         is_amount(past.largest_jump()) &&
          std::ranges::all_of(past.rounds(), [&](const pb::Clipping::Round& round) {
-           return is_amount(round.squared_norm()) && is_amount(round.share()) && round.share() > 0;
+           return is_amount(round.squared_norm()) && is_amount(round.norm()) && is_amount(round.share()) && round.share() > 0;
          });
 }
 

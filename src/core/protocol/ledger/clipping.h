@@ -29,13 +29,10 @@ void AddPart(pb::Squares& sum, const pb::Squares& part);
 // The latest rounds stand for the rest. With no share of its own, they stand for all of it.
 double NormOfClock(const pb::Clipping& past, double squared_norm = 0, double share = 0);
 
-// The factor on the round's gradient, if its clock's has this norm. The tightest of its steps'
-// limits holds.
-double ClipFactor(const pb::Clipping& past, const pb::Manifest& manifest, double norm);
-
-// The factor for a round that has committed, which then becomes part of the past.
+// The factor on the gradient of a round that has committed, which then becomes part of the past.
+// The tightest of its steps' limits holds.
 double ClipRound(pb::Clipping& past, const pb::Manifest& manifest, const pb::Squares& squares,
-                 const RoundScale& scale);
+                 const RoundScale& scale, uint32_t rules);
 
 bool IsSound(const pb::Clipping& past);
 

@@ -130,6 +130,7 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
   // The order matters: a departing worker's steps count, a joiner starts among those who stay, and
   // a boundary is set before the horizon can pass it.
   RoundEffect effect;
+  const bool was_restoring = restoring();
   if (!manifest.steps().empty()) {
     ApplySteps(manifest);
     NoteScales(state_, manifest);
@@ -148,7 +149,7 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
     state_.set_progress(state_.progress() + effect.scale->share);
     if (Clips(manifest)) {
       *state_.mutable_squares() = squares;
-      effect.scale->clip = ClipRound(*state_.mutable_clipping(), manifest, squares, *effect.scale);
+      effect.scale->clip = ClipRound(*state_.mutable_clipping(), manifest, squares, *effect.scale, state_.rules());
     }
   }
   EvictWhileFull(manifest, effect);
@@ -166,6 +167,7 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
   OpenSeats(state_, InLockstep());
   AdvanceHorizon(manifest.start());
   effect.forgets_counts = state_.rules() >= kRulesWithAssignedCounts;
+  effect.adopts = state_.rules() >= kRulesWithKeptStarts && !was_restoring && !restoring();
   effect.sketches_counts =
       state_.rules() < kRulesWithExactCounts && (effect.altered || !effect.uploads.empty());
   if (UnderFirstRules()) return effect;

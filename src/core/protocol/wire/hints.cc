@@ -54,6 +54,10 @@ pb::Preview::Sketch SketchOf(std::span<const Payload> slices, std::span<const Ta
 void AddHint(pb::Preview::Hint& sum, const pb::Preview::Hint& part) {
   sum.mutable_steps()->MergeFrom(part.steps());
   sum.set_reshaped_at(part.reshaped_at());
+  auto& exact = *sum.mutable_read_exactly();
+  exact.MergeFrom(part.read_exactly());
+  std::ranges::sort(exact);
+  exact.erase(std::unique(exact.begin(), exact.end()), exact.end());
   const pb::Preview::Sketch& added = part.sketch();
   if (!part.has_sketch() || !IsSketch(added.of_means()) || !IsSketch(added.of_sums())) return;
   pb::Preview::Sketch& sketch = *sum.mutable_sketch();
