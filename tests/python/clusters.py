@@ -16,6 +16,16 @@ def start_python(*arguments, job="", **options):
     return subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True, **options)
 
 
+def as_over_links(job):
+    """A job file whose servers' addresses are spelled so that they are not known as loopback."""
+    far = Path(job, "far.toml")
+    text = Path(job, "job.toml").read_text()
+    text = text.replace("trusted_network = false", "trusted_network = true")
+    head, mark, servers = text.partition("[[server]]")
+    far.write_text(head + mark + servers.replace('"127.', '"0x7f.'))
+    return far
+
+
 class Cluster:
     def __init__(self, job):
         self.job = job

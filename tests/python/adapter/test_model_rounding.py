@@ -1,5 +1,6 @@
 import pytest
 import torch
+from clusters import as_over_links
 from torch import nn
 
 import paceline
@@ -45,27 +46,20 @@ def test_other_bits_are_refused_before_the_job_changes(worker):
     assert not worker.tables()
 
 
-def as_over_links(cluster):
-    """A job file whose servers' addresses are spelled so that they are not known as loopback."""
-    far = cluster.job / "far.toml"
-    text = (cluster.job / "job.toml").read_text()
-    text = text.replace("trusted_network = false", "trusted_network = true")
-    head, mark, servers = text.partition("[[server]]")
-    far.write_text(head + mark + servers.replace('"127.', '"0x7f.'))
-    return far
-
-
-@pytest.mark.parametrize(("options", "seen"), [({}, 1000), ({"exact": True}, 1001)])
-def test_a_fleet_on_links_rounds_unless_it_is_exact(up, options, seen):
+@pytest.mark.parametrize(("options", "pushed"), [({}, 1000), ({"exact": True}, 1001)])
+def test_a_fleet_on_links_rounds_its_pushes_unless_it_is_exact(up, options, pushed):
     cluster = up(mode="async")
     model = nn.Linear(4096, 1, bias=False)
     nn.init.constant_(model.weight, 1001)
-    with cluster.connect("partner"), paceline.connect(as_over_links(cluster), name="far") as worker:
+    nn.init.zeros_(model.weight[0, 1:])
+    with cluster.connect("partner"), paceline.connect(as_over_links(cluster.job), "far") as worker:
         sgd = torch.optim.SGD(model.parameters(), lr=1e-9)
         optimizer = paceline.torch.Optimizer(sgd, model, worker, **options)
         for batch in optimizer.steps([torch.eye(1, 4096)] * 2, resumes_itself=True):
             optimizer.zero_grad()
             output = model(batch)
-            optimizer.backward(output.sum(), 1)
+            ratio = model.weight[0, 1] * 1001 + model.weight[0, 2]
+            optimizer.backward(output.sum() + ratio, 1)
             optimizer.step()
-    assert output.item() == seen
+        assert output.item() == 1001
+        assert (model.weight[0, 1] / model.weight[0, 2]).item() == pytest.approx(pushed, abs=0.01)

@@ -1,6 +1,7 @@
 """Fits a model that only reads to a running job, and notices when the job's model changes."""
 
-from collections.abc import Mapping
+import math
+from collections.abc import Callable, Mapping
 
 from torch import nn
 
@@ -36,8 +37,11 @@ class Watch:
         self.skipped = misfit.report("the job")
         self._own = {*self.inventory.tables(), *self.inventory.entries}
         leave_out(self.inventory, misfit.missing, stored)
-        for name, converted in self.inventory.converted.items():
-            leave_norm_to_servers(model, converted.weight, stored.tables[name].max_norm)
+        self._norms = {
+            name: norm
+            for name, it in self.inventory.converted.items()
+            if (norm := leave_norm_to_servers(model, it.weight, stored.tables[name].max_norm))
+        }
         self._tables = [stored.tables[name] for name in self.inventory.tables()]
         self._is_described = stored.model is not None  # Not if it is by hand, or from before 0.3.0.
         self._fitted, self._kept = stored.model or self.inventory.describe(), Kept(TABLE)
@@ -60,6 +64,17 @@ class Watch:
             raise InvalidArgument(
                 f"the job now trains another model, which differs in {sorted(changed)}"
             )
+
+    def require_same_norms(self, list_tables: Callable[[], Mapping[str, paceline.TableInfo]]) -> None:
+        """A rollback, a promotion or an operator may take away a limit that lookups rely on."""
+        tables = list_tables() if self._norms else {}
+        for name, norm in self._norms.items():
+            if name in tables and (tables[name].max_norm or math.inf) > norm:
+                raise InvalidArgument(
+                    f"the model has max_norm={norm}, and the job's table '{name}' no longer keeps "
+                    f"it. Run `paceline table set {name} max_norm={norm}`, and export again if you "
+                    "promote. Or serve a model that has no max_norm"
+                )
 
     def _description_in(self, version: Reader) -> Description | None:
         try:
