@@ -85,7 +85,7 @@ class Fleet:
         distinct, places = keys.unique(return_inverse=True)
         ids = distinct % self._rows
         rows = links.read_rows(ids, model[1][ids]).requires_grad_()
-        logits = self._logits(links.tower(model[0]), embedding(places, rows), batch)
+        logits = self._logits(links.read_tower(model[0]), embedding(places, rows), batch)
         loss = log_loss(logits, batch[2]) * len(logits)
         *of_tower, of_rows = torch.autograd.grad(loss, [*self._tower.parameters(), rows])
         of_tower = links.pushed_tower(parameters_to_vector(of_tower))
@@ -119,7 +119,7 @@ def delta_of(pushes: list[Push], links: Links) -> Push:
     ids, places = torch.cat(all_ids).unique(return_inverse=True)
     of_rows = all_rows[0].new_zeros(len(ids), all_rows[0].shape[1])
     of_rows.index_add_(0, places, torch.cat(all_rows))
-    return links.tower(sum(of_towers)), ids, links.pushed_rows(ids, of_rows)
+    return links.summed_tower(sum(of_towers)), ids, links.pushed_rows(ids, of_rows)
 
 
 def rows_of(race: Race, examples: int, device: str) -> Rows:
@@ -152,7 +152,7 @@ def paceline(race: Race, conditions: Conditions, device: str) -> Iterator[Model]
     on_time, late = max(1, round((1 - conditions.late) * race.workers)) * race.batch, []
     parts = [it for it in (on_time, race.clock_examples - on_time) if it]
     for clock, batch in enumerate(clocks_of(race, conditions.repeats, device)):
-        links.fetches_early = clock >= FRESH_CLOCKS and conditions.age > 0
+        fetches_early = clock >= FRESH_CLOCKS and conditions.age > 0
         model = parameters_to_vector(parameters), reads.weights
         fresh, *rest = (
             fleet.push(model, it, _HOST_WORKERS * race.batch, links)
@@ -166,7 +166,7 @@ def paceline(race: Race, conditions: Conditions, device: str) -> Iterator[Model]
         optimizer.param_groups[0]["lr"] = race.rate * factor * damping[0]
         optimizer.step()
         rows.step(race.row_rate * factor * damping[1], ids, scale * of_rows, ends_clock=True)
-        age = int(conditions.age if links.fetches_early else min(conditions.age, _UNSAVED_WAVES))
+        age = int(conditions.age if fetches_early else min(conditions.age, _UNSAVED_WAVES))
         for lag, some in ((0, ids[hot[ids]]), (age, ids[~hot[ids]])):
             reads.follow(clock + lag, some, rows.weights[some])
         reads.advance(clock)

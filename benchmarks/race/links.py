@@ -40,27 +40,33 @@ class Links:
         bits = race.bits or ("16" if race.system == "rpc" else "auto")
         if bits not in ("32", "16", "8", "4", "auto"):
             raise ValueError(f"the imitation has bits of 32, 16, 8, 4 and auto, not {bits}")
-        self._is_auto, self._bits = bits == "auto", 4 if bits == "auto" else int(bits)
+        self._pushed, self._read = (16, 32) if bits == "auto" else (int(bits), int(bits))
         self._hot = hot
-        self.fetches_early = False
 
-    def tower(self, values: Tensor) -> Tensor:
-        return values if self._bits == 32 else in_16_bits(values)
+    def read_tower(self, values: Tensor) -> Tensor:
+        return _tower(values, self._read)
 
     def pushed_tower(self, values: Tensor) -> Tensor:
-        return in_small_floats(values) if self._bits < 8 else self.tower(values)
+        return in_small_floats(values) if self._pushed < 8 else self.summed_tower(values)
+
+    def summed_tower(self, values: Tensor) -> Tensor:
+        return _tower(values, self._pushed)
 
     def read_rows(self, ids: Tensor, rows: Tensor) -> Tensor:
-        return self._rows(ids, rows, self.fetches_early, at_random=False)
+        return self._rows(ids, rows, self._read, at_random=False)
 
     def pushed_rows(self, ids: Tensor, rows: Tensor) -> Tensor:
-        return self._rows(ids, rows, auto_takes_4=False, at_random=True)
+        return self._rows(ids, rows, self._pushed, at_random=True)
 
-    def _rows(self, ids: Tensor, rows: Tensor, auto_takes_4: bool, *, at_random: bool) -> Tensor:
-        if self._bits > 8:
-            return self.tower(rows)
+    def _rows(self, ids: Tensor, rows: Tensor, bits: int, *, at_random: bool) -> Tensor:
+        if bits > 8:
+            return _tower(rows, bits)
         rounded = in_8_bits(rows, at_random=at_random)
-        if self._bits == 4 and (auto_takes_4 or not self._is_auto):
+        if bits == 4:
             cold = ~self._hot[ids]
             rounded[cold] = in_4_bits(rows[cold])
         return rounded
+
+
+def _tower(values: Tensor, bits: int) -> Tensor:
+    return values if bits == 32 else in_16_bits(values)

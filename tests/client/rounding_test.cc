@@ -177,7 +177,7 @@ class AutomaticBits : public ClientTest {
                                        .initial_values = kRow});
     worker.set_bits(table, Bits::kAuto);
     Step step = worker.begin();
-    EXPECT_EQ(Copy(step.read({{table, read_key}})[table]), kRow);  // So far it is not trained.
+    EXPECT_EQ(Copy(step.read({{table, read_key}})[table]), kRow);
     const Ticket ticket = step.push({{table, pushed_key, kRow}});
     if (partner_) partner_->begin().push();
     ticket.wait(kPatient);
@@ -194,12 +194,12 @@ class AutomaticBits : public ClientTest {
   int tables_ = 0;
 };
 
-TEST_F(AutomaticBits, RoundOnlyTrainedTablesOfSeveralWorkers) {
+TEST_F(AutomaticBits, RoundOnlyPushesToTrainedTablesOfSeveralWorkers) {
   Start(3);
   Worker worker = ConnectAsOverLinks();
   EXPECT_EQ(ReadAndPush(worker), std::pair(kRow, kRow));
   partner_ = Connect("partner");
-  EXPECT_EQ(ReadAndPush(worker), std::pair(kRowIn8Bits, kRowIn8Bits));
+  EXPECT_EQ(ReadAndPush(worker), std::pair(kRow, kRowIn16Bits));
   EXPECT_EQ(ReadAndPush(worker, Add{}), std::pair(kRow, kRow));
 }
 

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "ledger/rounds.h"
 
 namespace paceline {
@@ -36,6 +38,53 @@ TEST_F(Clipping, AutoAllowsTwiceTheRunningNormWhichASpikeHardlyMoves) {
   for (int clock = 0; clock < 30; ++clock) EXPECT_EQ(Factor({"a"}, kAutoClip, 0), 1);
   EXPECT_DOUBLE_EQ(Factor({"a"}, kAutoClip, 2000), 0.002);
   EXPECT_DOUBLE_EQ(state().clipping().running_norm(), 1.05);
+}
+
+TEST_F(Clipping, AutoLetsALoneSpikeComeAgainButNoLargerOne) {
+  Begin(kLockstep, {"a"});
+  const auto after_a_calm = [&](double norm) {
+    for (int clock = 0; clock < 300; ++clock) EXPECT_EQ(Factor({"a"}, kAutoClip, 2), 1);
+    return Factor({"a"}, kAutoClip, norm);
+  };
+  EXPECT_DOUBLE_EQ(after_a_calm(2000), 0.002);
+  EXPECT_EQ(after_a_calm(2000), 1);
+  EXPECT_EQ(Factor({"a"}, kAutoClip, 2000), 1);
+  EXPECT_NEAR(after_a_calm(8000), 0.25, 1e-9);
+}
+
+TEST_F(Clipping, AutoStillCutsASwingThatGrowsFromClockToClock) {
+  Begin(kLockstep, {"a"});
+  for (int swing = 0; swing < 3; ++swing) {
+    for (int clock = 0; clock < 300; ++clock) Factor({"a"}, kAutoClip, 2);
+    if (swing == 0) Factor({"a"}, kAutoClip, 2000);
+    for (const double norm : {2.0, 2.0, 3.4}) EXPECT_EQ(Factor({"a"}, kAutoClip, norm), 1);
+    for (const double norm : {5.8, 9.8, 16.7})
+      EXPECT_LT(norm * Factor({"a"}, kAutoClip, norm), 5) << swing;
+  }
+}
+
+TEST_F(Clipping, AutoKeepsTheRateOfARareLabel) {
+  Begin(kAsync, {"a", "b"});
+  Factor({"a", "b"}, 0, 0);
+  std::mt19937_64 random(1);
+  for (const double rate : {0.005, 0.05, 0.25}) {
+    double clicks = 0;
+    double kept = 0;
+    for (int round = 0; round < 20'000; ++round) {
+      const bool clicked = std::bernoulli_distribution(rate)(random);
+      const double clip = Factor({round % 2 == 0 ? "a" : "b"}, kAutoClip, clicked ? 1 - rate : rate);
+      clicks += clicked ? 1 : 0;
+      kept += clicked ? clip : 0;
+    }
+    EXPECT_GT(kept / clicks, 0.95) << rate;
+  }
+}
+
+TEST_F(Clipping, AutoCatchesUpAfterATinyFirstNorm) {
+  Begin(kLockstep, {"a"});
+  Factor({"a"}, kAutoClip, 1e-30);
+  EXPECT_LT(Factor({"a"}, kAutoClip, 1), 1e-29);
+  for (int clock = 0; clock < 30; ++clock) EXPECT_EQ(Factor({"a"}, kAutoClip, 1), 1);
 }
 
 TEST_F(Clipping, APartOfAClockIsJudgedWithTheLatestOfTheRest) {

@@ -88,6 +88,36 @@ TEST_F(SketchedWave, SeesOneOutlierExactly) {
   EXPECT_NEAR(Ratios()[1], 1, 1e-3);
 }
 
+TEST(Sketch, HoldsForTwoSmallTablesWithTheSameGradient) {
+  const Floats ones(2, 1);
+  const Keys key = {7};
+  for (int pair = 0; pair < 1000; ++pair) {
+    const std::string name = std::to_string(pair);
+    const auto wide = Trained(DenseSpec("wide" + name, 1), pb::Optimizer::SGD);
+    const auto deep = Trained(DenseSpec("deep" + name, 1), pb::Optimizer::SGD);
+    const auto biases = Trained(SparseSpec("biases" + name, 1), pb::Optimizer::SGD);
+    const std::span one = std::span(ones).first(1);
+    const TableRows first = {.spec = &wide, .values = one};
+    for (const TableRows& second : {TableRows{.spec = &deep, .values = one}, {&biases, key, one}}) {
+      const std::vector rows = {first, second};
+      pb::Preview::Hint hint;
+      hint.add_steps();
+      *hint.mutable_sketch() = SketchOf(SplitIntoSlices(rows, 3), rows);
+      EXPECT_NEAR(std::sqrt(SquaresOf(hint).value().of_sums() / 2), 1, 0.15) << name;
+    }
+  }
+}
+
+TEST(Hints, OfSeveralStepsNameEachTableOnceThatAnyReadsExactly) {
+  pb::Preview::Hint sum;
+  for (const TableId table : {2, 1, 2}) {
+    pb::Preview::Hint part;
+    part.add_read_exactly(table);
+    AddHint(sum, part);
+  }
+  EXPECT_THAT(sum.read_exactly(), testing::ElementsAre(1, 2));
+}
+
 TEST_F(SketchedWave, HasNoNormIfAStepLacksASoundSketch) {
   PushRandom();
   pb::Preview::Hint bare;

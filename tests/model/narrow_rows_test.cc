@@ -105,6 +105,13 @@ TEST_P(Rotated, RowsKeepEightBitsIfTheyDifferLittle) {
   }
 }
 
+TEST_P(Rotated, RowsKeepEightBitsIfTheyAreTooFewToJudge) {
+  for (const size_t rows : {1, 7, 8}) {
+    EXPECT_EQ(EncodingOf(RoundSlice(Push(Draw(rows * 16, 1), 16, GetParam()), 1)),
+              rows == 8 ? GetParam() : Encoding::kInt8);
+  }
+}
+
 TEST_P(Rotated, AServerRefusesAScaleThatCouldOverflowInAnyPiece) {
   const auto with_last_scale = [](uint16_t scale) {
     Draft draft{{.encoding = GetParam(), .shape = 80, .rows = 2, .width = 80}};

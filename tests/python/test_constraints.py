@@ -95,3 +95,34 @@ def test_what_cannot_hold_is_refused_with_what_to_write(worker):
         worker.dense("tower", 8, shape=(2, 4), max_norm=1, optimizer=paceline.Shampoo(block=2))
     assert not worker.tables()
     worker.sparse("rows", 4, max_norm=1, init=paceline.Uniform(-0.5, 0.5))
+
+
+@pytest.mark.parametrize("bits", [2, 4, 8, 16])
+def test_a_rounded_read_stays_within_them(worker, bits):
+    start = np.random.default_rng(0).normal(size=(50, 64))
+    options = {"optimizer": paceline.SGD(0.5), "clamp": (0, 0.2999), "max_norm": 0.999}
+    worker.sparse("rows", 64, values=(KEYS, start), **options)
+    worker.dense("tower", start.size, shape=start.shape, values=start, **options)
+    exact = dict(paceline.observe(worker.job).read(EVERYTHING))
+    for name in EVERYTHING:
+        worker.set_bits(name, bits)
+    for name, values in worker.begin().read(EVERYTHING).items():
+        assert 0 < np.linalg.norm(values - exact[name]) < 0.5 * np.linalg.norm(exact[name])
+        rows = values.reshape(start.shape).astype(np.float64)
+        assert rows.min() >= 0
+        assert rows.max() <= np.float32(0.2999)
+        assert np.linalg.norm(rows, axis=1).max() <= 0.999
+
+
+def test_rows_in_16_bits_go_on_turning_at_their_max_norm(worker):
+    random = np.random.default_rng(0)
+    start, goal = (inside(10 * random.normal(size=(50, 32)), low=None, high=np.inf) for _ in "ab")
+    options = {"optimizer": paceline.SGD(0.004), "store_bf16": True, "max_norm": 1}
+    worker.sparse("rows", 32, values=(KEYS, start), **options)
+    for step in range(1500):
+        ticket = worker.begin().push({"rows": (KEYS, -goal)}, examples=1)
+        if step % 100 == 99:
+            ticket.wait(60)
+            rows = paceline.observe(worker.job).read({"rows": KEYS})["rows"].astype(np.float64)
+            assert np.linalg.norm(rows, axis=1).max() <= 1
+    assert np.linalg.norm(rows - goal, axis=1).mean() < 0.06

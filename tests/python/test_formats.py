@@ -20,6 +20,7 @@ sys.path.append(str(FORMATS))
 
 import format3  # noqa: E402
 import operations_story  # noqa: E402
+import record_formulas  # noqa: E402
 import sequel  # noqa: E402
 import story  # noqa: E402
 
@@ -241,6 +242,19 @@ def operations(tmp_path, monkeypatch):
     subprocess.run(["tar", "-xf", FORMATS / "operations-0.10.0.tar.xz"], check=True)
     renew(Path("job/etcd-tls"), Path("job/etcd-tls"))
     return json.loads(Path("expected.json").read_text())
+
+
+@pytest.fixture
+def formulas(tmp_path):
+    subprocess.run(["tar", "-xf", FORMATS / "formulas-0.10.0.tar.xz", "-C", tmp_path], check=True)
+    renew(tmp_path / "job/etcd-tls", tmp_path / "job/etcd-tls")
+    yield from in_turn(tmp_path / "job")
+
+
+def test_a_log_replays_by_the_clip_and_formulas_of_its_release(formulas):
+    story.run(formulas, "up")
+    recorded = json.loads((formulas.parent / "expected.json").read_text())
+    assert record_formulas.weights(formulas) == recorded
 
 
 @pytest.fixture

@@ -119,3 +119,33 @@ def test_a_table_with_expiry_outlives_empty_steps(up):
             assert cluster.observe("rows", [1]) == 7
             worker.begin().push({"rows": ([key], [[1]])}).wait(60)
         assert cluster.observe("rows", [1]) == 0
+
+
+@pytest.mark.parametrize("options", [{}, {"store_bf16": True}, {"average": 0.5}])
+def test_ftrl_goes_on_from_starting_values_and_assignments(up, tmp_path, options):
+    cluster, ftrl = up(patient=True, replicas=1), paceline.FTRL(l1=0.5, l2=0.1)
+    everything, start = {"rows": [1], "drawn": [1], "tower": None}, np.array([3.0, -2, 0])
+
+    def after_a_small_push(worker):
+        small = np.full(3, 1e-3)
+        updates = {"rows": ([1], small), "drawn": ([1], small), "tower": small}
+        worker.begin().push(updates, examples=1).wait(60)
+        return np.array([it.ravel() for it in worker_read(worker).values()])
+
+    def worker_read(worker):
+        return paceline.observe(worker.job).read(everything)
+
+    with cluster.connect("w") as worker:
+        worker.sparse("rows", 3, optimizer=ftrl, values=([1], start), **options)
+        worker.sparse("drawn", 3, optimizer=ftrl, init=paceline.Constant(1), **options)
+        worker.dense("tower", 3, optimizer=ftrl, values=start, average=options.get("average"))
+        np.testing.assert_allclose(after_a_small_push(worker), [start, [1] * 3, start], atol=0.02)
+        large = np.full(3, 50.0)
+        worker.begin().push({"rows": ([1], large), "tower": large}, examples=1).wait(60)
+        worker.assign({"rows": ([1], -start), "drawn": ([1], -start), "tower": -start})
+        paceline.checkpoint(tmp_path / "saved", cluster.job)
+        went_on = after_a_small_push(worker)
+        np.testing.assert_allclose(went_on, [-start] * 3, atol=0.02)
+    paceline.restore(tmp_path / "saved", cluster.job, replace=True)
+    with cluster.connect("w") as worker:
+        np.testing.assert_array_equal(after_a_small_push(worker), went_on)

@@ -10,7 +10,7 @@ MAX_ROWS, PER_STEP, FLOOD = 6000, 8, 30_000
 OLD = 1 << 40
 DIVIDED = ("sized", "flood", "churn")  # A reshard divides their max_rows anew.
 # The most that a row is off, as a share of its norm, after being rounded twice.
-ERRORS = {32: 0, 16: 0.008, 8: 0.03, 4: 0.45, "auto": 0.45, 2: 1.6}
+ERRORS = {32: 0, 16: 0.008, 8: 0.03, 4: 0.45, "auto": 0.008, 2: 1.6}
 
 
 def step_id(lane, seq):
@@ -36,8 +36,8 @@ def warm_weight(step, count):
     return int(weight(warm_rows_of(step, count)).sum())
 
 
-def within_limits(extremes, slack):
-    low, high, norm = (it / (1 + slack) for it in extremes)
+def within_limits(extremes):
+    low, high, norm = extremes
     return low >= CLAMP[0] and high <= CLAMP[1] and norm <= MAX_NORM * (1 + 1e-5)
 
 
@@ -56,7 +56,7 @@ def wrong_steps(seen, steps):
     count, noise = seen["tower"]
     if abs(count - len(steps)) > 0.25 + len(steps) / 10_000 or noise > 0.5 + len(steps) ** 0.5:
         yield "a rounded tower is not the sum of its steps", count, noise, len(steps)
-    if not within_limits(seen["extremes"], 0):
+    if not within_limits(seen["extremes"]):
         yield "a saved weight is beyond its constraints", seen["extremes"]
 
 

@@ -12,9 +12,6 @@ from judge_barriers import meetings
 from judge_options import within_limits
 from record import WORKERS, token
 
-# How far a read of a constrained row may lie outside, by its bits.
-SLACK = {32: 0, 16: 1 / 128, 8: 0.02, 4: 1, "auto": 1, 2: 4}
-
 
 class Track(NamedTuple):
     """One worker's line in one cell."""
@@ -166,8 +163,7 @@ class Reads:
             history.breach("a preview where none may be", lane, read)
         if read["rounded"] and (bits == 32 or (bits, bound) == ("auto", 0)):
             history.breach("a rounded read where none may be", lane, read)
-        slack = max(SLACK[bits], read["previewed"] / 128)
-        if read["extremes"] and not within_limits(read["extremes"], slack):
+        if read["extremes"] and not within_limits(read["extremes"]):
             history.breach("a step reads a weight beyond its constraints", lane, read)
 
     def judge_look(self, look):

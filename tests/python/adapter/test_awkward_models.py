@@ -36,7 +36,7 @@ def train(make, **options):
             )
             day = paceline.Pass("day", len(DATA), BATCH, fingerprint="day")
             started.wait(60)
-            for ids in optimizer.steps(day, load=lambda items: DATA[items]):
+            for ids in optimizer.steps(day, load=lambda items: DATA[items], timeout=60):
                 truth = task.truth[ids]
                 labels = truth + NOISE * torch.randn(truth.shape, generator=random)
                 optimizer.backward((task.model(ids) - labels).square().mean(), len(ids))

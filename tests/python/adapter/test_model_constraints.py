@@ -141,3 +141,42 @@ def test_an_experiment_goes_on_from_the_jobs_weights_with_its_own_optimizer(job)
     for run in ("reset", "again"):
         train(theirs, plain, ids=ids)
         assert_close(launch(run, adagrad, replace_optimizer="reset_state"), theirs(ids))
+
+
+@pytest.mark.parametrize("limits", [(0.01, 1), (None, -0.5)])
+def test_an_embedding_with_weights_of_its_own_takes_a_clamp_without_zero(worker, limits):
+    model = pt.convert(nn.Sequential(nn.Embedding(4, 3)))
+    expected = model[0].weight.detach().clamp(*limits)
+    pt.Optimizer(sgd(model, 1), model, worker, clamp={"0.weight": limits}, **EDITS)
+    assert_close(model(torch.arange(4)), expected)
+
+
+def test_a_served_model_takes_no_version_that_lacks_its_max_norm(worker, tmp_path):
+    def made(max_norm):
+        return nn.Sequential(nn.Embedding(9, 4, max_norm=max_norm)).eval()
+
+    trained, ids = pt.convert(made(None)), torch.arange(9)
+    nn.init.constant_(trained[0].weight, 3)
+    pt.Optimizer(sgd(trained, 1), trained, worker)
+    paceline.export(tmp_path / "monday", worker.job)
+    paceline.set_table("0.weight", worker.job, max_norm=1)
+    paceline.export(tmp_path / "tuesday", worker.job)
+    paceline.promote(tmp_path / "tuesday", worker.job)
+    models = gated, following, attached = [made(1.0) for _ in range(3)]
+    readers = [
+        pt.follow(gated, worker.job, promoted=True),
+        pt.follow(following, worker.job),
+        pt.attach(attached, worker.job),
+    ]
+    paceline.promote(tmp_path / "monday", worker.job)
+    paceline.set_table("0.weight", worker.job, max_norm=2)
+    for reader in readers:
+        with pytest.raises(ValueError, match=r"table set 0\.weight max_norm=1"):
+            reader.refresh()
+    paceline.set_table("0.weight", worker.job, max_norm=1)
+    paceline.promote(tmp_path / "tuesday", worker.job)
+    for model, reader in zip(models, readers, strict=True):
+        reader.refresh()
+        with torch.no_grad():
+            assert_close(model(ids), torch.full((9, 4), 0.5))
+        reader.close()

@@ -7,7 +7,7 @@ from paceline._errors import InvalidArgument
 
 ClipNorm = _convert.ClipNorm | Literal["default"]
 
-_BITS: _convert.Bits = "auto"  # See journal/narrow-rows.md.
+_BITS: _convert.Bits = "auto"  # See journal/exact-reads.md.
 _LARGE_CLOCK = 65_536  # Examples. See journal/default-clip.md.
 
 
@@ -30,7 +30,6 @@ def shortcuts(
 def default_clip(has_shampoo: bool, worker: Worker, examples: int) -> _convert.ClipNorm:
     """Without a clip, Shampoo's loss spikes once a clock's gradient has little noise.
 
-    In a small clock the clip would do harm: it holds back just the steps that saw a rare label.
     A lone worker, and PyTorch's own optimizers, must give the result of one process.
     """
     if not has_shampoo:
