@@ -17,9 +17,11 @@ struct ReadProgress {
   double hot = 0;  // Of its towers and hot rows.
 
   // What the rows' gradient is damped by. While cold rows carry under half of it, the fresh half
-  // corrects them before any delay can make them swing. See journal/age-of-previewed-rows.md.
-  double OfRows(double cold_share) const {
-    return hot - std::max(2 * cold_share - 1, 0.0) * (hot - oldest);
+  // corrects them before any delay can make them swing. And an old row lacks nothing unless somebody
+  // has pushed to it since, which the fleet does so often a clock. See journal/rare-rows-age.md.
+  double OfRows(double cold_share, double pushes_to_a_row) const {
+    const double outdated = cold_share * std::min(pushes_to_a_row * (hot - oldest), 1.0);
+    return hot - std::max(2 * outdated - 1, 0.0) * (hot - oldest);
   }
 };
 
@@ -34,7 +36,8 @@ class TowerReads {
 
   // Makes a step's slices. Its towers and hot rows go apart, unless its wave has no use for them.
   void Split(std::span<const TableRows> rows, StepContents& step);
-  double cold_share() const { return hint_maker_.cold_share(); }
+  // What the rows of the step that was last split are damped by.
+  double ProgressOfRows(const ReadProgress& read) const;
 
  private:
   void AwaitQuorum(Deadline deadline);

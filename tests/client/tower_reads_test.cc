@@ -22,9 +22,15 @@ TEST(TowerReads, ATowerFromALaterCommitDoesNotHideTheVersionOfPreviewedRows) {
 
 TEST(ReadProgress, OfRowsIsTheHotOnesUntilColdOnesCarryHalfOfTheGradient) {
   const ReadProgress read{.oldest = 7, .hot = 9};
-  EXPECT_EQ(read.OfRows(0.25), 9);
-  EXPECT_EQ(read.OfRows(0.75), 8);
-  EXPECT_EQ(read.OfRows(1), 7);
+  EXPECT_EQ(read.OfRows(0.25, 1), 9);
+  EXPECT_EQ(read.OfRows(0.75, 1), 8);
+  EXPECT_EQ(read.OfRows(1, 1), 7);
+}
+
+TEST(ReadProgress, OfRowsIsTheHotOnesIfFewColdOnesAreLikelyToHaveChanged) {
+  const ReadProgress read{.oldest = 7, .hot = 9};
+  EXPECT_EQ(read.OfRows(1, 0.25), 9);
+  EXPECT_EQ(read.OfRows(1, 0.375), 8);
 }
 
 }  // namespace

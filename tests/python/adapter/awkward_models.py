@@ -47,9 +47,9 @@ def wide_rows_near_a_thousand(normal):
 
 def pretrained_clusters(normal):
     centres, within = normal(8, 32), normal(IDS, 32)
-    model = Rows(centres[torch.arange(IDS) % 8] + within / 100, nn.Linear(32, 1))
+    model = Rows(centres[torch.arange(IDS) % 8] + within / 20, nn.Linear(32, 1))
     nn.init.zeros_(model.head.weight), nn.init.zeros_(model.head.bias)
-    truth = within @ torch.linalg.svd(centres).Vh[-1:].T / 10
+    truth = within @ torch.linalg.svd(centres).Vh[-1:].T / 2
 
     def adam(it):
         rows = {"params": it.rows.parameters(), "lr": 1e-7}
@@ -119,6 +119,15 @@ def warm_start_under_ftrl(normal):
     return Task(model, truth, lambda it: optim.SGD(it.parameters(), 0), convert)
 
 
+def long_tail_of_rare_ids(normal):
+    """Each id comes five times, and no row is hot."""
+    model = Rows(normal(5 * IDS, 32) / 100, nn.Linear(32, 1))
+    with torch.no_grad():
+        model.head.weight.copy_(normal(1, 32) / 10), model.head.bias.zero_()
+    convert = {"optimizer": paceline.WhitenedAdagrad(0.07)}
+    return Task(model, normal(5 * IDS, 1), lambda it: optim.Adam(it.parameters(), 1e-3), convert)
+
+
 TASKS = [
     large_baselines,
     wide_rows_near_a_thousand,
@@ -130,4 +139,5 @@ TASKS = [
     poincare_ball,
     clamped_variances,
     warm_start_under_ftrl,
+    long_tail_of_rare_ids,
 ]

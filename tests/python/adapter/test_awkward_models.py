@@ -5,14 +5,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
-from awkward_models import IDS, TASKS
+from awkward_models import TASKS
 from clusters import as_over_links
 
 import paceline
 import paceline.torch as pt
 
 BATCH, STEPS, NOISE = 256, 200, 0.1
-DATA = torch.randint(IDS, (2 * STEPS * BATCH,), generator=torch.Generator().manual_seed(1))
 
 
 def build(make):
@@ -23,7 +22,7 @@ def build(make):
 @torch.no_grad()
 def loss_of(task):
     """As on new labels, whose noise no model can learn."""
-    return (task.model(torch.arange(IDS)) - task.truth).square().mean().item() + NOISE**2
+    return (task.model(torch.arange(len(task.truth))) - task.truth).square().mean().item() + NOISE**2
 
 
 def train(make, **options):
@@ -34,9 +33,9 @@ def train(make, **options):
             optimizer = pt.Optimizer(
                 task.optimizer(task.model), task.model, worker, rank=rank, workers=2, **own
             )
-            day = paceline.Pass("day", len(DATA), BATCH, fingerprint="day")
+            day = paceline.Pass("day", len(data), BATCH, fingerprint="day")
             started.wait(60)
-            for ids in optimizer.steps(day, load=lambda items: DATA[items], timeout=60):
+            for ids in optimizer.steps(day, load=lambda items: data[items], timeout=60):
                 truth = task.truth[ids]
                 labels = truth + NOISE * torch.randn(truth.shape, generator=random)
                 optimizer.backward((task.model(ids) - labels).square().mean(), len(ids))
@@ -44,6 +43,8 @@ def train(make, **options):
             return loss_of(task)
 
     tasks, started = [build(make), build(make)], threading.Barrier(2)
+    random = torch.Generator().manual_seed(1)
+    data = torch.randint(len(tasks[0].truth), (2 * STEPS * BATCH,), generator=random)
     for task in tasks:
         pt.convert(task.model, **task.convert)
     with paceline.local_cluster(replicas=1, min_workers=2, silent_timeout=60) as job:
