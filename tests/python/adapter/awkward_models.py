@@ -46,14 +46,17 @@ def wide_rows_near_a_thousand(normal):
 
 
 def pretrained_clusters(normal):
+    """The label lies in a row's place within its cluster, which a frozen layer brings out."""
     centres, within = normal(8, 32), normal(IDS, 32)
-    model = Rows(centres[torch.arange(IDS) % 8] + within / 20, nn.Linear(32, 1))
-    nn.init.zeros_(model.head.weight), nn.init.zeros_(model.head.bias)
-    truth = within @ torch.linalg.svd(centres).Vh[-1:].T / 2
+    across = torch.linalg.svd(centres).Vh[8:]
+    frozen, head = nn.Linear(32, 24, bias=False).requires_grad_(False), nn.Linear(24, 1, bias=False)
+    frozen.weight.copy_(100 * across), nn.init.zeros_(head.weight)
+    model = Rows(centres[torch.arange(IDS) % 8] + within / 100, nn.Sequential(frozen, head))
+    truth = within @ across.T @ normal(24, 1) / 5
 
     def adam(it):
         rows = {"params": it.rows.parameters(), "lr": 1e-7}
-        return optim.Adam([rows, {"params": it.head.parameters()}], 0.1)
+        return optim.Adam([rows, {"params": head.parameters()}], 0.02)
 
     return Task(model, truth, adam, {"sparse_updates": True})
 
@@ -114,9 +117,9 @@ def clamped_variances(normal):
 
 def warm_start_under_ftrl(normal):
     truth = 10 * normal(IDS, DIM)
-    model = Rows(truth + normal(IDS, DIM) / 10)
-    convert = {"optimizer": paceline.FTRL(0.1, beta=1e-6)}
-    return Task(model, truth, lambda it: optim.SGD(it.parameters(), 0), convert)
+    model = Rows(truth + normal(IDS, DIM))
+    convert = {"optimizer": paceline.FTRL(1, beta=1e-6)}
+    return Task(model, truth, lambda it: optim.SGD(it.parameters(), 1), convert)
 
 
 def long_tail_of_rare_ids(normal):

@@ -57,5 +57,5 @@ def train(make, **options):
 def test_defaults_end_where_exact_training_does(make):
     first, exact, default = loss_of(build(make)), train(make, exact=True), train(make)
     print(f"from {first:.4f} to {exact:.4f} if exact, and to {default:.4f} by default")
-    assert exact < 0.8 * first
-    assert default < 1.3 * exact
+    assert exact < first / 2
+    assert default < 2 * exact

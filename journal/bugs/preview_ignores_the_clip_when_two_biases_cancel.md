@@ -1,0 +1,7 @@
+# A preview ignored the clip when two biases cancelled
+
+- **Found by:** an independent test of the numerics.
+- **How it showed:** Under a limit of 1, a preview moved two biases by 100.
+- **Cause:** Every dense table began at the sketch's first float, with the same signs in every clock.
+- **Fix:** Each table has its own offset. That alone would leave one pair in 512, so a small table is repeated over the whole sketch, and a narrow row over 16 floats.
+- **Test:** `Sketch.HoldsForTwoSmallTablesWithTheSameGradient`.

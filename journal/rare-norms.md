@@ -1,0 +1,31 @@
+# An automatic clip that spares rare labels
+
+## The problem
+
+`clip_norm="auto"` cut each norm to twice the running mean of clipped norms. If most clocks have no click, that mean is theirs. Every click was cut, the prediction fell, and the limit fell with it. [We knew](default-clip.md), and had only kept the default to large clocks.
+The mean also rose by 5% a clock at most, so after a first norm of 10⁻³⁰ training stood still for 1,371 clocks.
+
+The clip must still end [swings](bursts-of-loss.md), which grow by about 1.7 a clock.
+
+## Options
+
+We imitated one bias for 100,000 clocks. The first columns are its prediction over the true rate, by the clicks in a clock. "Noise" has 0.03 clicks, and other gradients with a norm of 0.3.
+The last are the median peak of 60 swings in one direction, over the calm norm, by the swing's growth in a clock. Each cell is one run.
+
+| rule | 0.03 | 0.1 | 0.5 | noise | swing: 1.7 | 2.5 |
+|---|---|---|---|---|---|---|
+| Release 0.10.0 | 0.02 | 0.01 | 0.88 | 0.60 | 5.5 | 8.4 |
+| Follow the norm before clipping | 0.07 | 0.25 | 0.90 | 0.63 | 6.7 | 14 |
+| A jump to four times the last norm passes, if one came before | 1.00 | 1.00 | 0.96 | 0.64 | 5.5 | 8.5 |
+| A jump to twice, likewise | 1.00 | 0.97 | 1.00 | 0.99 | 6.4 | 33,000 |
+| Only spikes that fell back at once count, and they raise the running mean | 1.00 | 1.00 | 1.00 | 1.00 | 9.9 | 3,300 |
+| The same, but they leave the mean alone | 0.97 | 0.95 | 0.99 | 0.99 | 6.2 | 13 |
+
+The obvious cure, the second row, fails: a click in one clock of a hundred is 50 times the mean whichever norm is followed. Our next guess, that any jump may teach the limit, let a quick swing teach itself and run away.
+
+**We chose the last row, and let the clock after a spike be as large,** since what it lost were clicks in two clocks in a row. Apart from that, norms that stay over ten times the limit, in every round of a clock and in the next round, lift the limit at once.
+
+## What it costs
+
+No norm can tell a rare label from a bad batch that comes again and again. So `"auto"` now cuts only the first outlier of a size, and a job with such batches needs a number. The largest spike is never forgotten, since a label may be as rare as it likes.
+The race has not run with this rule. Rounds of earlier rules replay by the old one.
