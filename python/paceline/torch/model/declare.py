@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 import paceline
-from paceline._declare import Replace, replace_optimizers
+from paceline._declare import Clamp, ends_of, Replace, replace_optimizers
 from paceline._errors import InvalidArgument
 from paceline._options import Initializer, Optimizer
 from paceline.torch.model.inventory import Inventory
@@ -92,13 +92,15 @@ class Declarer:
         for name, (weight, conversion) in self._sparse.items():
             if name in rules:
                 rows = self._rows_of(name)
+                own = {**options, **conversion.options, **by_table.get(name, {})}
+                init = stored[name].init if name in stored else self._init_of(name, own.get("clamp"))
                 worker.sparse(
                     name,
                     weight.shape[1] if rows is None else rows.dims[name],
                     optimizer=rules[name],
-                    init=stored[name].init if name in stored else self._init_of(name),
+                    init=init,
                     values=None if name in stored else self._own_rows(name),
-                    **{**options, **conversion.options, **by_table.get(name, {})},
+                    **own,
                 )
 
     def starting_rows(
@@ -145,9 +147,11 @@ class Declarer:
         assert isinstance(weight, Table)
         return weight.rows
 
-    def _init_of(self, name: str) -> Initializer:
-        rows = self._rows_of(name)
-        return paceline.Constant() if rows is None else rows.initializer(name)
+    def _init_of(self, name: str, clamp: Clamp | None = None) -> Initializer:
+        if (rows := self._rows_of(name)) is not None:
+            return rows.initializer(name)
+        low, high = ends_of(clamp)  # Every id has a row, so any constant inside will do.
+        return paceline.Constant(min(max(0.0, low), high))
 
     def _own_rows(self, name: str) -> Iterator[Piece]:
         rows = self._rows_of(name)
