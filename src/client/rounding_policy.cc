@@ -85,7 +85,8 @@ bool RoundingPolicy::Set(const std::string& table, Bits bits) {
 
 std::vector<TableId> RoundingPolicy::MarkPush(std::span<TableRows> tables, const OpenStep& step) {
   return driver_.With([&](const Session& session) {
-    // Lockstep and a lone worker promise the result of one process, and loopback has bytes to spare.
+    // Lockstep and a lone worker promise the result of one process, and loopback has bytes to
+    // spare.
     const bool rounds =
         driver_.has_links() && step.bound != kLockstep && session.view().live_workers() > 1;
     std::vector<TableId> read_exactly;

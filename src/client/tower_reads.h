@@ -17,8 +17,9 @@ struct ReadProgress {
   double hot = 0;  // Of its towers and hot rows.
 
   // What the rows' gradient is damped by. While cold rows carry under half of it, the fresh half
-  // corrects them before any delay can make them swing. And an old row lacks nothing unless somebody
-  // has pushed to it since, which the fleet does so often a clock. See journal/rare-rows-age.md.
+  // corrects them before any delay can make them swing. And an old row lacks nothing unless
+  // somebody has pushed to it since, which the fleet does so often a clock. See
+  // journal/rare-rows-age.md.
   double OfRows(double cold_share, double pushes_to_a_row) const {
     const double outdated = cold_share * std::min(pushes_to_a_row * (hot - oldest), 1.0);
     return hot - std::max(2 * outdated - 1, 0.0) * (hot - oldest);

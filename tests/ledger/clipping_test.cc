@@ -72,7 +72,8 @@ TEST_F(Clipping, AutoKeepsTheRateOfARareLabel) {
     double kept = 0;
     for (int round = 0; round < 20'000; ++round) {
       const bool clicked = std::bernoulli_distribution(rate)(random);
-      const double clip = Factor({round % 2 == 0 ? "a" : "b"}, kAutoClip, clicked ? 1 - rate : rate);
+      const double clip =
+          Factor({round % 2 == 0 ? "a" : "b"}, kAutoClip, clicked ? 1 - rate : rate);
       clicks += clicked ? 1 : 0;
       kept += clicked ? clip : 0;
     }

@@ -77,12 +77,12 @@ TEST_P(Rotated, RowsAreRightOnAverageEvenIfAFewValuesOutweighTheRest) {
 TEST_P(Rotated, RowsKeepZerosAndStayFiniteAtBothEndsOfTheRange) {
   Floats values;
   for (const float value : {0.0F, Limits::denorm_min(), Limits::max(), Limits::lowest()})
-    values.insert(values.end(), 64, value);
+    values.insert(values.end(), 128, value);
   const Payload slice = RoundSlice(Push(values, 64, GetParam()), 1);
   ASSERT_EQ(EncodingOf(slice), GetParam());
   EXPECT_NO_THROW(CheckSliceContents(slice, {}));
   const Floats rounded = ValuesOf(slice);
-  EXPECT_THAT(Floats(rounded.begin(), rounded.begin() + 128), testing::Each(0));
+  EXPECT_THAT(Floats(rounded.begin(), rounded.begin() + 256), testing::Each(0));
   EXPECT_TRUE(AllWithin(rounded, Limits::max()));
 }
 

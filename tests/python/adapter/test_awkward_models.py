@@ -22,7 +22,9 @@ def build(make):
 @torch.no_grad()
 def loss_of(task):
     """As on new labels, whose noise no model can learn."""
-    return (task.model(torch.arange(len(task.truth))) - task.truth).square().mean().item() + NOISE**2
+    return (
+        task.model(torch.arange(len(task.truth))) - task.truth
+    ).square().mean().item() + NOISE**2
 
 
 def train(make, **options):

@@ -155,9 +155,9 @@ def test_a_served_model_takes_no_version_that_lacks_its_max_norm(worker, tmp_pat
     def made(max_norm):
         return nn.Sequential(nn.Embedding(9, 4, max_norm=max_norm)).eval()
 
-    trained, ids = pt.convert(made(None)), torch.arange(9)
+    trained, ids = made(None), torch.arange(9)
     nn.init.constant_(trained[0].weight, 3)
-    pt.Optimizer(sgd(trained, 1), trained, worker)
+    pt.Optimizer(sgd(pt.convert(trained), 1), trained, worker)
     paceline.export(tmp_path / "monday", worker.job)
     paceline.set_table("0.weight", worker.job, max_norm=1)
     paceline.export(tmp_path / "tuesday", worker.job)
@@ -179,4 +179,3 @@ def test_a_served_model_takes_no_version_that_lacks_its_max_norm(worker, tmp_pat
         reader.refresh()
         with torch.no_grad():
             assert_close(model(ids), torch.full((9, 4), 0.5))
-        reader.close()

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 import paceline
-from paceline._declare import Clamp, ends_of, Replace, replace_optimizers
+from paceline._declare import Clamp, Replace, ends_of, replace_optimizers
 from paceline._errors import InvalidArgument
 from paceline._options import Initializer, Optimizer
 from paceline.torch.model.inventory import Inventory
@@ -93,7 +93,9 @@ class Declarer:
             if name in rules:
                 rows = self._rows_of(name)
                 own = {**options, **conversion.options, **by_table.get(name, {})}
-                init = stored[name].init if name in stored else self._init_of(name, own.get("clamp"))
+                init = (
+                    stored[name].init if name in stored else self._init_of(name, own.get("clamp"))
+                )
                 worker.sparse(
                     name,
                     weight.shape[1] if rows is None else rows.dims[name],

@@ -65,7 +65,9 @@ class Watch:
                 f"the job now trains another model, which differs in {sorted(changed)}"
             )
 
-    def require_same_norms(self, list_tables: Callable[[], Mapping[str, paceline.TableInfo]]) -> None:
+    def require_same_norms(
+        self, list_tables: Callable[[], Mapping[str, paceline.TableInfo]]
+    ) -> None:
         """A rollback, a promotion or an operator may take away a limit that lookups rely on."""
         tables = list_tables() if self._norms else {}
         for name, norm in self._norms.items():

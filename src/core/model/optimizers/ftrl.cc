@@ -49,7 +49,8 @@ OptimizerState State(const pb::Optimizer& /*options*/) { return {.planes = 2}; }
 RuleForShare Prepare(const TableRound& round) {
   const pb::Optimizer& options = round.spec.optimizer();
   return [=, l1 = L1Of(options), beside_root = BesideRoot(options)](double share) {
-    return RuleOf<2>(Ftrl{Gradient::Of(round, share), ToFloat(round.lr), l1, beside_root, round.keeps_starts});
+    return RuleOf<2>(
+        Ftrl{Gradient::Of(round, share), ToFloat(round.lr), l1, beside_root, round.keeps_starts});
   };
 }
 

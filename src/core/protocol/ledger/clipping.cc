@@ -121,7 +121,8 @@ bool IsSound(const pb::Clipping& past) {
   return is_amount(past.running_norm()) && is_amount(past.clocks()) &&
          is_amount(past.largest_jump()) &&
          std::ranges::all_of(past.rounds(), [&](const pb::Clipping::Round& round) {
-           return is_amount(round.squared_norm()) && is_amount(round.norm()) && is_amount(round.share()) && round.share() > 0;
+           return is_amount(round.squared_norm()) && is_amount(round.norm()) &&
+                  is_amount(round.share()) && round.share() > 0;
          });
 }
 

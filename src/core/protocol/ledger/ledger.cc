@@ -149,7 +149,8 @@ RoundEffect Ledger::Apply(const pb::Manifest& manifest, const pb::Squares& squar
     state_.set_progress(state_.progress() + effect.scale->share);
     if (Clips(manifest)) {
       *state_.mutable_squares() = squares;
-      effect.scale->clip = ClipRound(*state_.mutable_clipping(), manifest, squares, *effect.scale, state_.rules());
+      effect.scale->clip =
+          ClipRound(*state_.mutable_clipping(), manifest, squares, *effect.scale, state_.rules());
     }
   }
   EvictWhileFull(manifest, effect);
