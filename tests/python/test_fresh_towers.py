@@ -1,6 +1,7 @@
 """Under a bound, most workers compute on the newest tower."""
 
 import copy
+import itertools
 import pickle
 import threading
 import time
@@ -116,10 +117,11 @@ def test_a_preview_is_clipped_for_outliers_in_cold_rows(up):
     assert 0.004 < seen.max() < 0.02
 
 
-def test_previewed_rows_are_damped_only_if_cold_ones_carry_their_gradient(up):
+def test_previewed_rows_are_damped_only_if_cold_ones_carry_their_gradient_and_come_again(up):
     cluster, steps, cold = up(min_workers=WORKERS, patient=True), 30, 500
 
-    def hot_rows_move(name, cold_gradient):
+    def hot_rows_move(name, cold_gradient, ids):
+        """With so many examples in a step, a row is hot only if nearly all steps have it."""
         gradient = np.full((1 + cold, 64), cold_gradient, np.float32)
         gradient[0] = 1
 
@@ -127,18 +129,21 @@ def test_previewed_rows_are_damped_only_if_cold_ones_carry_their_gradient(up):
             with cluster.connect(f"w{rank}") as worker:
                 tower = worker.dense("tower", size=100, **COUNTING)
                 rows = worker.sparse(name, dim=64, **COUNTING | {"age_aware": True})
-                for index in range(steps):
-                    keys = np.append(0, 1 + (index * WORKERS + rank) * cold + np.arange(cold))
+                random = np.random.default_rng(rank)
+                drawn = (np.append(0, 1 + random.choice(ids, cold, False)) for _ in range(steps + 1))
+                for keys, upcoming in itertools.pairwise(drawn):
                     step = worker.begin(timeout=60)
                     step.read({tower: None, rows: keys}, preview=True)
-                    worker.prefetch({rows: np.append(0, keys[1:] + WORKERS * cold)})
+                    worker.prefetch({rows: upcoming})
                     time.sleep(0.01)
-                    step.push({tower: np.ones(100), rows: (keys, gradient)})
+                    step.push({tower: np.ones(100), rows: (keys, gradient)}, examples=20_000)
 
         run_all(work)
         return -cluster.observe(name, [0])[0, 0]
 
-    assert hot_rows_move("hot", 0.01) > 1.5 * hot_rows_move("cold", 1)
+    damped = hot_rows_move("cold", 1, ids=4 * cold)
+    assert hot_rows_move("hot", 0.01, ids=4 * cold) > 1.5 * damped
+    assert hot_rows_move("rare", 1, ids=10**9) > 1.5 * damped
 
 
 def test_the_pytorch_adapter_asks_for_previews_unless_told(up, monkeypatch):
