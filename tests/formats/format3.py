@@ -51,15 +51,41 @@ def declare(worker, chapter):
     worker.dense(f"{chapter}.shampoo", np.prod(SHAPE), shape=SHAPE, optimizer=shampoo, average=0.9)
 
 
-def train(worker, chapter, seeds):
+def updates_of(chapter, seed):
+    keys = KEYS[seed % 3 :]
+    updates = {f"{chapter}.shampoo": numbers(seed, *SHAPE).ravel() * (1 if seed % 3 else 16)}
+    for name in ROWS:
+        updates[f"{chapter}.{name}.dense"] = numbers(seed, SIZE)
+        updates[f"{chapter}.{name}.sparse"] = keys, numbers(seed, len(keys), DIM)
+    return updates
+
+
+def train(worker, chapter, seeds, limits=None):
     """Shampoo always has roots that are yet to take effect. Every third step is clipped."""
     for seed in seeds:
-        keys = KEYS[seed % 3 :]
-        updates = {f"{chapter}.shampoo": numbers(seed, *SHAPE).ravel() * (1 if seed % 3 else 16)}
-        for name in ROWS:
-            updates[f"{chapter}.{name}.dense"] = numbers(seed, SIZE)
-            updates[f"{chapter}.{name}.sparse"] = keys, numbers(seed, len(keys), DIM)
-        worker.begin(timeout=60).push(updates, examples=2, clip_norm="auto").wait(60)
+        limit = next(limits) if limits else "auto"
+        step = worker.begin(timeout=60)
+        step.push(updates_of(chapter, seed), examples=2, clip_norm=limit).wait(60)
+
+
+def later_limits():
+    """For go_on: "auto" until it has cut a spike, by the running norm that the job has stored.
+
+    It would let the next spikes pass, so they get the limits that it gave up to release 0.10.0.
+    """
+    told, later = [*range(7)] * len(CHAPTERS), [*range(7, 13)] * (len(CHAPTERS) + 1)
+    running, has_cut = 0, False
+    for clock, seed in enumerate(told + later):
+        squares = sum(
+            np.square(it[1] if isinstance(it, tuple) else it, dtype=float).sum()
+            / (4 if ".summed." in name else 1)
+            for name, it in updates_of("", seed).items()
+        )
+        limit = 2 * running or np.inf
+        if clock >= len(told):
+            yield limit if has_cut and squares > limit**2 else "auto"
+            has_cut = has_cut or squares > limit**2
+        running += (min(squares**0.5, limit) - running) / min(clock + 1, 20)
 
 
 def train_module(worker):
@@ -130,10 +156,11 @@ def weights(job):
 
 def go_on(job):
     results = sequel.go_on(job, train_module)
+    limits = later_limits()
     for chapter in (*CHAPTERS, UNDONE):
         with paceline.connect(job, name=chapter, timeout=60) as worker:
             declare(worker, chapter)
-            train(worker, chapter, range(7, 13))
+            train(worker, chapter, range(7, 13), limits)
             results[f"{chapter}.logs"] = train_logs(worker, job, chapter)
     results["weights"] |= {f"{name} at last": values for name, values in weights(job).items()}
     return results

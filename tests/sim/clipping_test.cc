@@ -30,6 +30,7 @@ class Clipping : public Story, public testing::WithParamInterface<double> {
 };
 
 TEST_P(Clipping, HoldsInEveryMode) {
+  plan_.habits.swells = GetParam() == kAutoClip;
   Start(3);
   for (const int64_t bound : {kLockstep, int64_t{3}, kAsync}) {
     job_->admin().SetMode(bound);

@@ -16,9 +16,6 @@ constexpr auto kMultipliers = [] {
   return odd;
 }();
 
-// Two narrow rows that met in one float would cancel there, or count twice, in every clock.
-constexpr size_t kFewestFloatsOfRow = 16;
-
 // One hash serves a whole run, whose signs then take one multiplication each.
 void AddRun(std::span<const float> run, float scale, uint64_t hash, size_t first, float* sketch) {
   const uint32_t odd = static_cast<uint32_t>(hash) | 1;
@@ -29,13 +26,11 @@ void AddRun(std::span<const float> run, float scale, uint64_t hash, size_t first
   }
 }
 
-// So many copies of a value keep its square.
-float ScaleOfCopies(size_t copies) { return 1 / std::sqrt(static_cast<float>(copies)); }
-
-// A small table is repeated until it fills the sketch.
+// Two biases that met in one float would cancel there, or count twice, in every clock. So a small
+// table is repeated until it fills the sketch.
 PACELINE_VECTORIZED void AddDense(const Section& section, float* sketch) {
   const size_t copies = std::max<size_t>(kNormSketchFloats / section.shape, 1);
-  const float scale = ScaleOfCopies(copies);
+  const float scale = 1 / std::sqrt(static_cast<float>(copies));
   const size_t start = Mix(section.table) % kNormSketchFloats + section.first;
   for (size_t copy = 0; copy < copies; ++copy) {
     for (size_t done = 0; done < section.rows;) {
@@ -50,16 +45,13 @@ PACELINE_VECTORIZED void AddDense(const Section& section, float* sketch) {
 }
 
 PACELINE_VECTORIZED void AddRows(const Section& section, float* sketch) {
-  const size_t copies = std::max<size_t>(kFewestFloatsOfRow / section.width, 1);
-  const float scale = ScaleOfCopies(copies);
   for (size_t row = 0; row < section.rows; ++row) {
     uint64_t hash = section.table ^ section.keys[row];
     for (size_t done = 0; done < section.width; done += kNormSketchFloats) {
       hash = Mix(hash);
       const size_t count = std::min(kNormSketchFloats, section.width - done);
-      const size_t first = ((hash >> 32) * (kNormSketchFloats - copies * count + 1)) >> 32;
-      for (size_t copy = 0; copy < copies; ++copy)
-        AddRun(section.Row(row).subspan(done, count), scale, hash, first + copy * count, sketch);
+      const size_t first = ((hash >> 32) * (kNormSketchFloats - count + 1)) >> 32;
+      AddRun(section.Row(row).subspan(done, count), 1, hash, first, sketch);
     }
   }
 }

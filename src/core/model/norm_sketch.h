@@ -3,7 +3,7 @@
 //
 // Each value is added to one of the numbers, with a sign that its table, key and column choose. The
 // norm's standard error is at most 3.1%, whatever the gradient, and nothing for a lone outlier. A
-// small table or a narrow row may hold most of the norm, so its values are spread over several.
+// small dense table may hold most of the norm, so its values are spread over several.
 #pragma once
 
 #include <span>
