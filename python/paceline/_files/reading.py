@@ -66,7 +66,7 @@ class Hashed:
 
 
 class Reader:
-    """For the `files` of one listing that the filters choose. All that are `listed` type a key."""
+    """For one listing. The `files` that the filters choose decide only the kind of a new pass."""
 
     def __init__(
         self, options: FilePass, files: list[Found], listed: list[Found], hashed: Hashed
@@ -115,14 +115,14 @@ class Reader:
         hashes = b"".join([summary.hash, *summary.aliases])
         source = {"hash": encode(hashes), "opening": summary.opening, "stamp": file.stamp}
         message = reading(name, file.shown, summary.items, details, **source) | former
+        message["part"]["source"]["bytes_key"], message["key_as_read"] = summary.keys
         return FirstRead(file, message, summary)
 
     def open(self, part: Part, path: FilePath) -> DataFile:
         """Hashes the file again unless its stamp is the part's."""
         details, header, path = part.details, self._options.header, latest(path)
         stamp, hashed = stamp_of(path, status := path.stat()), self._hashed
-        is_as_hashed = stamp == part.stamp or stamp == self._stamps_on_disk.get(part.stamp)
-        if not is_as_hashed and (stamp, part.hash) not in hashed.has_hash:
+        if stamp != part.stamp and (stamp, part.hash) not in hashed.has_hash:
             size = status.st_size if "folders" in details else part.items
             if size <= _BYTES_TO_HASH_IN_A_STEP:
                 self._verify(part, path, stamp, lambda: None)
@@ -147,10 +147,6 @@ class Reader:
         if file.stamp != stamp or not file.is_unchanged():
             raise Changed
         return file
-
-    @cached_property
-    def _stamps_on_disk(self) -> dict[int, int]:
-        return {file.stamp: file.stamp_on_disk for file in self._files if file.unread}
 
     def verify_wanted(self, pulse: Pulse) -> None:
         """Hashes the files that were too large for `open` to."""
@@ -186,16 +182,15 @@ class Reader:
             )
         parquet.check(pulse)
         rows = sum(parquet.sizes)
-        partitions = [partition, *file.wider_partitions, *self._partition_as_read(file)]
-        own, *aliases = _hash_parquet(local, partitions, pulse)
-        return Summary(own, rows, rows, parquet.piece, aliases=aliases), details
-
-    def _partition_as_read(self, file: Found) -> list[Partition]:
-        """Without the keys that `columns` leaves out, so that a move between such folders makes no
-        file new. Equal files that lie in two of them at once are both rows of the table."""
-        if not file.unread or self._has_twin(file):
-            return []
-        return [{key: value for key, value in file.partition.items() if key not in file.unread}]
+        columns = self._options.columns or below
+        as_read = {key: it for key, it in partition.items() if key in columns or key not in below}
+        partitions = partition, {}, as_read, *file.other_partitions
+        own, bare, read, *aliases = _hash_parquet(local, partitions, pulse)
+        # The loop could not tell its rows from those of the same bytes in another partition.
+        is_alike = self._options.columns is not None and (as_read != partition or not partition)
+        may_have_moved = rows and is_alike and not (self._keys_below and self._has_twin(file))
+        keys = _key_of(bare) if rows and partition else 0, _key_of(read) if may_have_moved else 0
+        return Summary(own, rows, rows, parquet.piece, aliases=aliases, keys=keys), details
 
     def _has_twin(self, file: Found) -> bool:
         """Whether a file with its size and its ends lies in another partition."""
@@ -204,14 +199,14 @@ class Reader:
 
     @cached_property
     def _by_mark(self) -> dict[str, list[Found]]:
-        """The files that have another's size."""
-        sizes, files = Counter(file.status.st_size for file in self._files), defaultdict(list)
-        for file in self._files:
-            if sizes[file.status.st_size] > 1:
-                with suppress(OSError):
-                    if file.stamp not in self._marks:
-                        self._marks[file.stamp] = mark_of(file.path)
-                    files[self._marks[file.stamp]].append(file)
+        """The listed files that share their size with another, and with one in the window."""
+        sizes, files = Counter(file.status.st_size for file in self._listed), defaultdict(list)
+        shared = {size for file in self._files if sizes[size := file.status.st_size] > 1}
+        for file in (each for each in self._listed if each.status.st_size in shared):
+            with suppress(OSError):
+                if file.stamp not in self._marks:
+                    self._marks[file.stamp] = mark_of(file.path)
+                files[self._marks[file.stamp]].append(file)
         return files
 
     def _complete(self, parquet: Parquet, details: Message) -> Parquet:
@@ -232,17 +227,17 @@ class Reader:
     @cached_property
     def _depth_of_top(self) -> int:
         """Of the folder that has all the given places. A rollback names files by paths in it."""
-        levels = zip(*{each.place for each in self._files}, strict=False)
+        levels = zip(*{each.place for each in self._listed}, strict=False)
         return len(list(itertools.takewhile(lambda names: len(set(names)) == 1, levels)))
 
     @cached_property
     def _keys_below(self) -> set[str]:
-        return {key for each in {file.folders for file in self._files} for key in values_in(each)}
+        return {key for each in {file.folders for file in self._listed} for key in values_in(each)}
 
     @cached_property
     def _first_names(self) -> list[str]:
         """pyarrow gives a folder's columns in the order of its first file's."""
-        for path in sorted((file.path for file in self._files), key=str):
+        for path in sorted((file.path for file in self._listed), key=str):
             with suppress(OSError, Unusable):
                 return names_in(footer_of(path))
         return []
@@ -267,8 +262,8 @@ class Reader:
     def _type_elsewhere(self, column: str) -> Any | None:
         """Reads the footers of the other files only until one has it."""
         pa = arrow()
-        while column not in self._types and (at := self._unsearched) < len(self._files):
-            path = self._files[at].path
+        while column not in self._types and (at := self._unsearched) < len(self._listed):
+            path = self._listed[at].path
             for key in values_in(path.parent.parts):
                 self._types.setdefault(
                     key, pa.int32() if key in self._integer_keys else pa.string()
@@ -281,6 +276,10 @@ class Reader:
     @cached_property
     def _integer_keys(self) -> set[str]:
         return integer_keys(file.path for file in self._listed)
+
+
+def _key_of(digest: bytes) -> int:
+    return int.from_bytes(digest[:8], "little")  # As KeyOf in ledger/known_files.h.
 
 
 def _types_in(fields: Iterable[Any]) -> dict[str, Any]:

@@ -126,9 +126,13 @@ Undone RestoreCheckpoint(const Checkpoint& checkpoint, const JobAccess& access, 
   script.SendTheRest(begun, {send, [&] { in_flight.Settle(); }});
   if (into != RestoreInto::kEmptyJob) std::this_thread::sleep_until(leases_end);
   Undone undone;
+  undone.shards = job.shards();
   undone.ended_workers.assign(begun.ended_workers().begin(), begun.ended_workers().end());
   for (const pb::TakenFile& file : begun.undone_files()) {
     undone.files[file.pass()].push_back(FileNameOf(file.name()));
+  }
+  for (const pb::TakenFile& each : begun.excluded_files()) {
+    undone.excluded[each.pass()].push_back(each.path());
   }
   return undone;
 }

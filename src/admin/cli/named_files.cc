@@ -1,11 +1,13 @@
 // `admit`, `retire` and `exclude`: what the operator says about the files of a pass.
 #include <google/protobuf/stubs/common.h>
 
-#include <filesystem>
+#include <thread>
 
 #include "admin/cli/action.h"
 #include "admin/cli/output.h"
 #include "core/protocol/ledger/pass_parts.h"
+#include "core/protocol/timing/views.h"
+#include "runtime/storage/local_path.h"
 
 namespace paceline {
 namespace {
@@ -75,11 +77,8 @@ int Retire(const FileOptions& options) {
   return Decide(options, command, "retired", "Retired {}. The pass will not train the rest.\n");
 }
 
-// As a worker would write it, which resolves no link.
-std::string WholePath(const std::string& given) {
-  std::string path = given.starts_with("s3://")
-                         ? given
-                         : std::filesystem::absolute(given).lexically_normal().string();
+std::string AsWorkersWrite(const std::string& given) {
+  std::string path = given.starts_with("s3://") ? given : WholePath(given).string();
   while (path.size() > 1 && path.ends_with('/')) path.pop_back();
   return Shown(path);
 }
@@ -89,12 +88,14 @@ int Exclude(const FileOptions& options, bool has_path) {
   pb::Command command;
   pb::Command::Exclude& exclude = *command.mutable_exclude();
   exclude.mutable_files()->set_pass(options.pass);
-  if (has_path) exclude.mutable_files()->set_path(WholePath(options.file));
+  if (has_path) exclude.mutable_files()->set_path(AsWorkersWrite(options.file));
   exclude.set_undo(options.undo);
   exclude.set_unseen(options.unseen);
   Operator connection(options.job);
   options.Run(connection, Recall(options.pass));
   const pb::Outcome outcome = options.Run(connection, command);
+  // Workers hold some of it. By then each has heard, unless it is cut off.
+  if (!outcome.notice().empty()) std::this_thread::sleep_for(kViewLease);
   const std::vector<std::string> paths(outcome.names().begin(), outcome.names().end());
   if (options.json) {
     PrintJson({{"version", outcome.version()}, {"excluded", paths}});

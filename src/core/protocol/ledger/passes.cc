@@ -304,6 +304,8 @@ void Ledger::Exclude(const pb::Command::Exclude& exclude, pb::Outcome& outcome) 
   // A rollback may have taken it away.
   if (pb::PassRecord* pass = MutablePass(exclude.files().pass()); pass && pass->has_files()) {
     KeepExclusions(*pass);
+    if (state_.rules() >= kRulesWithExcludedBytes && !exclude.files().path().empty())
+      outcome.set_notice(ListFiles(ExcludedButHeld(state_, *pass)));
     pass->mutable_files()->set_changed_unix_millis(unix_millis_);
   }
   for (const pb::Exclusion& each : state_.exclusions()) {
@@ -312,7 +314,11 @@ void Ledger::Exclude(const pb::Command::Exclude& exclude, pb::Outcome& outcome) 
 }
 
 void Ledger::KeepExclusions(pb::PassRecord& pass) {
-  if (ApplyExclusions(state_, pass)) NoteIfFinished(pass);
+  std::vector<std::string> elsewhere;
+  if (ApplyExclusions(state_, pass, elsewhere)) NoteIfFinished(pass);
+  if (elsewhere.empty() || state_.rules() < kRulesWithExcludedBytes) return;
+  Note("pass", fmt::format("pass '{}' goes on without what is excluded at another path: {}",
+                           pass.name(), ListFiles(elsewhere)));
 }
 
 void Ledger::NoteNewParts(pb::PassRecord& pass, uint64_t count) {

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "core/protocol/ledger/clipping.h"
+#include "core/protocol/ledger/ended_members.h"
 #include "core/protocol/ledger/exclusions.h"
 #include "core/protocol/ledger/fleet.h"
 #include "core/protocol/ledger/ledger.h"
@@ -80,6 +81,12 @@ Version KeptThrough(const pb::LedgerState& state, const pb::Command::Restore& re
   const Version shared = std::min(restore.keeps_through(), state.version());
   if (!DifferAt(shared, state.terms(), saved.terms())) return shared;
   return std::min(shared, PartingOf(TipOf(state), TipOf(saved)).value_or(1) - 1);
+}
+
+// Own batches that a checkpoint brings back count as trained now, so that any rollback past them
+// knows. Its versions may be another job's.
+Version WithBatchesBack(Version kept, Version saved, const pb::LedgerState& state) {
+  return saved > kept && state.rules() >= kRulesWithKeptEnds ? state.version() : kept;
 }
 
 // Those that the last rollback dismissed rejoin only at their next call.
@@ -167,6 +174,7 @@ void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
     if (restore.replace() && RunsBeside(ended, state_) && !ended.empty() && !restore.undo_ended()) {
       Refuse(ObjectionToUndoing(ended));
     }
+    if (restore.replace()) RequireNothingExcluded(restore.begin(), state_);
     NoteEndedWorkers(ended, state_);
     restore.replace() ? BeginRollback(restore, effect) : BeginRestore(restore.begin(), effect);
     state_.set_restoring(restore.checkpoint());
@@ -176,13 +184,17 @@ void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
     outcome.set_restore_began_at(state_.restore_began_at());
     *outcome.mutable_ended_workers() = state_.ended_workers();
     *outcome.mutable_undone_files() = state_.undone_files();
+    if (state_.rules() >= kRulesWithExcludedBytes) {
+      for (pb::TakenFile& each : TrainedExclusions(state_))
+        *outcome.add_excluded_files() = std::move(each);
+    }
     for (const pb::WorkerRecord& worker : state_.workers()) {
       if (replacing()) outcome.add_names(worker.name());
     }
   }
   if (restore.archive()) VoidLookups(effect);
-  if (!restore.finish()) return;
   for (const pb::WorkerRecord& position : restore.positions()) RestorePosition(position);
+  if (!restore.finish()) return;
   if (replacing()) NoteRollback();
   state_.clear_restoring();
   state_.clear_replacing();
@@ -214,6 +226,7 @@ void Ledger::BeginRestore(const pb::LedgerState& saved, RoundEffect& effect) {
         in_training >> 20, capacity_bytes_ >> 19));
   }
 
+  AddExclusionsOf(saved, state_);
   TakeOver(saved, effect);
   PostponePendingRates(saved, state_);
   effect.scale = RoundScale{.clock = TrainingClock()};  // Rows expire by the saved clock.
@@ -242,7 +255,9 @@ void Ledger::BeginRollback(const pb::Command::Restore& restore, RoundEffect& eff
 
   if (state_.rules() >= kRulesWithFileHistory) UndoTrainingSince(saved, state_);
   const Version kept = KeptThrough(state_, restore);
-  state_.set_archived_own_batch_version(std::min(state_.archived_own_batch_version(), kept));
+  state_.set_archived_own_batch_version(
+      WithBatchesBack(std::min(state_.archived_own_batch_version(), kept),
+                      saved.archived_own_batch_version(), state_));
   for (pb::WorkerRecord& worker : *state_.mutable_workers()) {
     if (!HasGone(worker)) Dismiss(worker);
     worker.clear_pass();
@@ -261,6 +276,9 @@ void Ledger::BeginRollback(const pb::Command::Restore& restore, RoundEffect& eff
   }
   SetMode(RangeOf(*saved.schedule().rbegin()));
 
+  // Of a checkpoint from the job's own past, it lacks only those that were undone since.
+  if (kept < saved.version() || state_.rules() < kRulesWithExcludedBytes)
+    AddExclusionsOf(saved, state_);
   TakeOver(saved, effect);
   // A worker that has skipped past the horizon cannot rejoin lower, so all others come up to it.
   for (const pb::WorkerRecord& worker : state_.workers()) {
@@ -315,7 +333,6 @@ void Ledger::TakeOver(const pb::LedgerState& saved, RoundEffect& effect) {
   state_.set_archived_passes(saved.archived_passes());
   // The checkpoint's archive names members of its own.
   state_.set_last_member(std::max(state_.last_member(), saved.last_member()));
-  AddExclusionsOf(saved, state_);
   for (pb::PassRecord& pass : *state_.mutable_passes()) {
     pass.set_since_version(version());
     pass.clear_permits();
@@ -342,6 +359,10 @@ void Ledger::RestorePosition(const pb::WorkerRecord& saved) {
   worker.set_trained_below(saved.trained_below());
   worker.set_trained_by(saved.trained_by());
   RestoreTurn(state_, worker, saved);
+  if (replacing()) {
+    worker.set_own_batch_version(
+        WithBatchesBack(worker.own_batch_version(), saved.own_batch_version(), state_));
+  }
 }
 
 // Only its cursor goes on. It joins afresh, at the same clock as everyone else.
