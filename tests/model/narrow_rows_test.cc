@@ -96,6 +96,16 @@ TEST_P(Rotated, RowsKeepEightBitsIfAColumnIsMaskedOrFarLarger) {
   }
 }
 
+TEST_P(Rotated, RowsThatAreMostlyZerosKeepEightBitsIfAColumnIsMaskedOrFarSmaller) {
+  for (const float factor : {0.0F, 0.003F, 1.0F}) {
+    Floats values = Draw(size_t{500} * 16, 1);
+    for (size_t i = 5; i < values.size(); i += 16) values[i] *= factor;
+    for (size_t i = 0; i < values.size(); ++i) values[i] *= Mix(i) % 4 == 0 ? 1 : 0;
+    EXPECT_EQ(EncodingOf(RoundSlice(Push(values, 16, GetParam()), 1)),
+              factor == 1 ? GetParam() : Encoding::kInt8);
+  }
+}
+
 TEST_P(Rotated, RowsKeepEightBitsIfTheyDifferLittle) {
   for (const float offset : {1.0F, 5.0F}) {
     Floats values = Draw(size_t{500} * 16, 1);
