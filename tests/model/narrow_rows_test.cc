@@ -77,12 +77,12 @@ TEST_P(Rotated, RowsAreRightOnAverageEvenIfAFewValuesOutweighTheRest) {
 TEST_P(Rotated, RowsKeepZerosAndStayFiniteAtBothEndsOfTheRange) {
   Floats values;
   for (const float value : {0.0F, Limits::denorm_min(), Limits::max(), Limits::lowest()})
-    values.insert(values.end(), 64, value);
+    values.insert(values.end(), 128, value);
   const Payload slice = RoundSlice(Push(values, 64, GetParam()), 1);
   ASSERT_EQ(EncodingOf(slice), GetParam());
   EXPECT_NO_THROW(CheckSliceContents(slice, {}));
   const Floats rounded = ValuesOf(slice);
-  EXPECT_THAT(Floats(rounded.begin(), rounded.begin() + 128), testing::Each(0));
+  EXPECT_THAT(Floats(rounded.begin(), rounded.begin() + 256), testing::Each(0));
   EXPECT_TRUE(AllWithin(rounded, Limits::max()));
 }
 
@@ -96,12 +96,29 @@ TEST_P(Rotated, RowsKeepEightBitsIfAColumnIsMaskedOrFarLarger) {
   }
 }
 
+TEST_P(Rotated, RowsThatAreMostlyZerosKeepEightBitsIfAColumnIsMaskedOrFarSmaller) {
+  for (const float factor : {0.0F, 0.003F, 1.0F}) {
+    Floats values = Draw(size_t{500} * 16, 1);
+    for (size_t i = 5; i < values.size(); i += 16) values[i] *= factor;
+    for (size_t i = 0; i < values.size(); ++i) values[i] *= Mix(i) % 4 == 0 ? 1 : 0;
+    EXPECT_EQ(EncodingOf(RoundSlice(Push(values, 16, GetParam()), 1)),
+              factor == 1 ? GetParam() : Encoding::kInt8);
+  }
+}
+
 TEST_P(Rotated, RowsKeepEightBitsIfTheyDifferLittle) {
   for (const float offset : {1.0F, 5.0F}) {
     Floats values = Draw(size_t{500} * 16, 1);
     for (float& value : values) value += offset;
     EXPECT_EQ(EncodingOf(RoundSlice(Push(values, 16, GetParam()), 1)),
               offset == 1 ? GetParam() : Encoding::kInt8);
+  }
+}
+
+TEST_P(Rotated, RowsKeepEightBitsIfTheyAreTooFewToJudge) {
+  for (const size_t rows : {1, 7, 8}) {
+    EXPECT_EQ(EncodingOf(RoundSlice(Push(Draw(rows * 16, 1), 16, GetParam()), 1)),
+              rows == 8 ? GetParam() : Encoding::kInt8);
   }
 }
 
