@@ -17,7 +17,8 @@ and 64 bytes for the numbering of its key, which takes 56 just after it has doub
 since bytes alone cannot tell a narrow table from a dense one, and those differ twelvefold.
 
 Slices' costs add up until the round is full. The primary then folds them into their sum, and counts that instead, so shared rows count once. In lockstep,
-it refuses a slice that does not fit beside the folded sum. It does not look the slice's own keys up in the sum, so each of several workers may take only half of the room.
+a slice that does not fit beside the folded sum comes alone, and is refused only if the keys that the sum lacks do not fit. The first version refused it unseen, and a tester's
+four workers that pushed the same rows lost three steps of each clock.
 
 ## Copies
 
@@ -36,15 +37,19 @@ A reshard holds the job instead, since the changes during its copy must fit too.
 idle buffers were given back only when the pool grew. Setting it every 10 ms near the limit gave 414 MB. The rest was the set of changed keys, which doubles within one round.
 A table's changes cannot be given up alone, since old shards must agree on which tables come whole. So the whole copy is.
 
+The seeded search found one more in 38 cases: three snapshots of narrow rows, beside a large round, took 450 MB. Pins and the rounds that are kept for peers now give way by measured memory too.
+
 ## Peaks with `memory_mb = 400`
 
 | Case | 0.10.0 | Now |
 |---|---|---|
 | Eight workers push all rows of a full shard in one clock | over 400 | 337, and 346 at replay |
-| Eight million new narrow ids in one clock, with `max_rows` | 954 | 340 |
+| Eight million new narrow ids in one clock, with `max_rows` | 954 | 180 |
 | `max_rows` lowered to a tenth | over 400 | 333 |
 | An expiry for a shard full of counts | over 400 | 339 |
 | The suggested `max_rows`, with `min_count` | 435 | 330 |
+| A reshard of narrow rows | 532 | under 400 |
+| The lender of a slow rebuild | 407 | 328 |
 | `table set` amid a checkpoint | 421 | 295 |
 
 ## What it costs

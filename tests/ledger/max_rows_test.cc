@@ -1,4 +1,6 @@
 // Tables with `max_rows` must fit a shard together, with their counts for admission.
+#include "core/protocol/ledger/max_rows.h"
+
 #include <gmock/gmock.h>
 
 #include "ledger/rounds.h"
@@ -59,6 +61,7 @@ TEST_F(MaxRows, BoundsFromEarlierRulesStandAndCanBeLowered) {
   EXPECT_EQ(Error(), "");
   Change("first").set_max_rows(4'000'001);
   EXPECT_THAT(Error(), HasSubstr("no room"));
+  EXPECT_EQ(MaxRowsError(state().tables(0).spec(), state(), /*shards=*/3, uint64_t{72} << 20), "");
 }
 
 }  // namespace

@@ -112,7 +112,7 @@ size_t Summer::bytes() const {
   return bytes;
 }
 
-std::vector<SectionHeader> Summer::SparseRows() const {
+std::vector<SectionHeader> Summer::SparseRowsWith(const Payload& slice) {
   std::vector<SectionHeader> headers;
   for (const Sum* sum : touched_) {
     const auto [is_dense, dim] = sum->shape;
@@ -122,6 +122,12 @@ std::vector<SectionHeader> Summer::SparseRows() const {
                        .shape = dim,
                        .rows = static_cast<uint32_t>(rows),
                        .width = dim});
+  }
+  for (const Section& section : DecodeSlice(slice)) {
+    if (section.kind != SectionKind::kSparse) continue;
+    SectionHeader& more = headers.emplace_back(section.header());
+    if (const auto sum = sums_.find({section.table, section.first}); sum != sums_.end())
+      more.rows -= sum->second->sparse.Count(section.keys);
   }
   return headers;
 }

@@ -35,8 +35,8 @@ class Summer {
   Payload Finish();
   // Of the sum's keys and values so far.
   size_t bytes() const;
-  // Its sparse rows so far, as one header for each table.
-  std::vector<SectionHeader> SparseRows() const;
+  // The sparse rows that it would have with this slice too, as headers.
+  std::vector<SectionHeader> SparseRowsWith(const Payload& slice);
 
  private:
   struct Sum;

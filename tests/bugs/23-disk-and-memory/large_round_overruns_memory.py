@@ -22,6 +22,7 @@ import verdict
 WORKERS = 8
 NEW_IDS, ASYNC, SAME_ROWS = (it in sys.argv for it in ("--new-ids", "--async", "--same-rows"))
 ROWS, DIM = (1_000_000, 1) if NEW_IDS else (25_200, 250)
+SHARED_ROWS = 45_000  # Two such steps would not fit a round, if they had no row in common.
 workers = []  # To close one would wait for the job.
 
 
@@ -29,7 +30,8 @@ def main(folder):
     def clock(stride, part, is_shared=False):
         tickets = []
         for rank, worker in enumerate(workers):
-            keys = (0 if is_shared else rank * ROWS) + np.arange(ROWS)[part::stride]
+            keys = np.arange(SHARED_ROWS) if is_shared else rank * ROWS + np.arange(ROWS)
+            keys = keys[part::stride]
             rows = np.ones((len(keys), DIM), np.float32)
             tickets.append(worker.begin().push({tables[rank]: (keys, rows)}))
         return [limited.refusal_of(ticket) for ticket in tickets]

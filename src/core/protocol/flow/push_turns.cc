@@ -15,6 +15,12 @@ constexpr size_t kBytesPerKeptByte = 4;
 
 using State = TurnQueue::Turn::State;
 
+// Uploads have rules of their own.
+RoundCost CostOfSlice(const Message& message, const Catalog& catalog) {
+  if (IsSession(message.envelope.stage().source())) return {};
+  return CostOf(HeadersOf(message.payload), catalog);
+}
+
 // A client may name any size.
 RoundCost CostIn(const pb::Stage& stage) {
   constexpr uint64_t kMost = uint64_t{1} << 40;
@@ -78,9 +84,7 @@ void PushTurns::OnStage(Sender from, Message message) {
   const Turn* turn = turns_.Find(KeyOf(stage));
   const size_t bytes = WideSizeOf(message.payload);
   if (turn != nullptr && turn->state != State::kWaiting) return OnSlice(from, std::move(message));
-  const RoundCost cost = IsSession(stage.source())
-                             ? RoundCost()
-                             : CostOf(HeadersOf(message.payload), ledger_.catalog());
+  const RoundCost cost = CostOfSlice(message, ledger_.catalog());
   if ((!lacks_memory_ && HasMemoryFor(bytes, stage.priority().granted())) &&
       HasRoomInRound(cost, stage.priority().granted())) {
     return OnSlice(from, std::move(message));
@@ -165,18 +169,38 @@ void PushTurns::OnSlice(Sender from, Message message) {
   const pb::Stage& stage = message.envelope.stage();
   RowReservations::Claim claim{KeyOf(stage), message.payload, DeclaredBy(stage), LimitFor(stage)};
   claim.verdict = [this, from, message = std::move(message)](RowReservations::Verdict verdict) {
-    const bool fits = verdict.fits;
-    const pb::Stage& stage = message.envelope.stage();
-    if (staging_area_.Vouch(stage) || (fits && staging_area_.Add(stage, message.payload))) {
-      if (!staging_area_.Holds(KeyOf(stage))) rows_.ReleaseAt(KeyOf(stage), 0);
-      return Conclude(from.peer, stage, pb::Receipt::STAGED);
-    }
-    rows_.ReleaseAt(KeyOf(stage), 0);
-    if (fits) return Conclude(from.peer, stage, pb::Receipt::LATER);
-    Conclude(from.peer, stage, pb::Receipt::INVALID, DescribeRefusal(verdict.crowded_table),
-             verdict.crowded_table);
+    verdict.fits&& ledger_.InLockstep() ? JoinClock(from.peer, message)
+                                        : Take(from.peer, message, verdict);
   };
   rows_.Reserve(std::move(claim));
+}
+
+// A slice that is too large for the rest of its clock may yet share its rows with the others.
+void PushTurns::JoinClock(Peer from, const Message& message) {
+  const RoundCost cost = CostOfSlice(message, ledger_.catalog());
+  if (cost.memory() == 0 || (staging_area_.cost() + cost).FitsIn(Room()))
+    return Take(from, message, {.fits = true});
+  staging_area_.MeasureWith(message.payload, [this, from, message](const RoundCost& clock) {
+    const pb::Stage& stage = message.envelope.stage();
+    if (clock.FitsIn(Room()) || staging_area_.Vouch(stage))
+      return Take(from, message, {.fits = true});
+    rows_.ReleaseAt(KeyOf(stage), 0);
+    RefuseRound(from, stage, clock, /*is_alone=*/false);
+    GrantTurns();
+  });
+}
+
+void PushTurns::Take(Peer from, const Message& message, RowReservations::Verdict verdict) {
+  const bool fits = verdict.fits;
+  const pb::Stage& stage = message.envelope.stage();
+  if (staging_area_.Vouch(stage) || (fits && staging_area_.Add(stage, message.payload))) {
+    if (!staging_area_.Holds(KeyOf(stage))) rows_.ReleaseAt(KeyOf(stage), 0);
+    return Conclude(from, stage, pb::Receipt::STAGED);
+  }
+  rows_.ReleaseAt(KeyOf(stage), 0);
+  if (fits) return Conclude(from, stage, pb::Receipt::LATER);
+  Conclude(from, stage, pb::Receipt::INVALID, DescribeRefusal(verdict.crowded_table),
+           verdict.crowded_table);
 }
 
 std::string PushTurns::DescribeRefusal(TableId crowded_table) const {
@@ -286,18 +310,13 @@ bool PushTurns::HasMemoryFor(size_t bytes, bool granted) {
   return fits || HeldBytes() == 0;
 }
 
-// The tables may have grown since it asked. A clock is judged once its slices are folded.
-bool PushTurns::RefuseIfHopeless(const Turn& turn) {
-  const bool is_alone = !turn.cost.FitsIn(Room());
-  const RoundCost cost = is_alone ? turn.cost : staging_area_.cost() + turn.cost;
-  if (!is_alone && (!ledger_.InLockstep() || cost.FitsIn(Room()) || staging_area_.SumUnnamed(1)))
-    return false;
-  RefuseRound(turn.peer, turn.request.envelope.stage(), cost, is_alone);
-  return true;
-}
-
 // For a turn that lacks memory.
 bool PushTurns::KeepsWaiting(const Turn& turn, bool fits_round) {
+  // Such slices come one at a time, for JoinClock to judge.
+  if (ledger_.InLockstep() && !fits_round) {
+    lacks_memory_ = false;
+    return turns_.reserved_cost().memory() > 0;
+  }
   // Or else every round would be as small as memory, and its delta would cost the link as much.
   if (!staging_area_.RoundsFail()) {
     staging_area_.Fold(std::max(staging_bytes_ / 2, kSlicesInSmallSum * largest_slice_));
@@ -321,14 +340,16 @@ void PushTurns::GrantTurns() {
     }
     const bool granted = ask.priority().granted();
     const bool fits_round = HasRoomInRound(turn->cost, granted);
-    if (!fits_round && RefuseIfHopeless(*turn)) continue;
+    if (!fits_round && !turn->cost.FitsIn(Room())) {  // The tables have grown since it asked.
+      RefuseRound(turn->peer, ask, turn->cost, /*is_alone=*/true);
+      continue;
+    }
     if (!fits_round || !HasMemoryFor(turn->bytes, granted)) {
       // Nothing commits before the whole clock is here, and it may be larger than memory.
       if (ledger_.InLockstep() && staging_area_.SumUnnamed(turn->bytes)) {
         staging_area_.Fold(SIZE_MAX);
         break;
       }
-      if (ledger_.InLockstep() && !fits_round) break;  // Those on their way may share their rows.
       if (KeepsWaiting(*turn, fits_round)) return;
     }
     turns_.Grant(*turn);

@@ -45,13 +45,14 @@ class PushTurns {
   void RefuseRound(Peer from, const pb::Stage& stage, const RoundCost& cost, bool is_alone);
   void OnAsk(Peer from, Message ask);
   void OnSlice(Sender from, Message message);
+  void JoinClock(Peer from, const Message& message);
+  void Take(Peer from, const Message& message, RowReservations::Verdict verdict);
   std::string DescribeRefusal(TableId crowded_table) const;
   uint64_t LimitFor(const pb::Stage& stage) const;
   size_t HeldBytes() const;
   size_t KeptBytes() const;
   size_t KeptBytesFor(const pb::Stage& stage);
   bool HasMemoryFor(size_t bytes, bool granted);
-  bool RefuseIfHopeless(const Turn& turn);
   bool KeepsWaiting(const Turn& turn, bool fits_round);
   void GrantTurns();
 

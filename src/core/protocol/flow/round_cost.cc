@@ -14,7 +14,7 @@ constexpr uint64_t kScratchOfKey = 64;
 constexpr uint64_t kScratchOfCount = 96;
 constexpr uint64_t kUnlimited = uint64_t{1} << 60;
 // A server that lacks this is too small for the program itself.
-constexpr uint64_t kLeastRoom = uint64_t{48} << 20;
+constexpr uint64_t kLeastRoom = uint64_t{64} << 20;
 
 }  // namespace
 

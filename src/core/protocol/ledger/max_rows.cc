@@ -35,7 +35,8 @@ std::string MaxRowsError(const pb::TableSpec& spec, const pb::LedgerState& state
                          uint64_t capacity_bytes) {
   if (spec.max_rows() == 0 || spec.dim() == 0) return "";
   shards = std::max(shards, 1U);
-  const bool is_joint = state.rules() >= kRulesWithJointBounds;
+  // A move to more shards is the remedy for bounds that earlier rules let pass the room together.
+  const bool is_joint = state.rules() >= kRulesWithJointBounds && shards <= state.shards();
   uint64_t others = 0;
   for (const pb::TableRecord& table : state.tables()) {
     if (is_joint && table.spec().name() != spec.name())

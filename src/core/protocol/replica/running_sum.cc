@@ -71,14 +71,14 @@ void RunningSum::Finish(bool keep, std::function<void(Payload)> use, std::functi
       std::move(done));
 }
 
-void RunningSum::Measure(std::function<void(size_t, RoundCost)> done) {
+void RunningSum::Measure(std::function<void(size_t, RoundCost)> done, Payload slice) {
   const auto bytes = std::make_shared<size_t>();
   const auto rows = std::make_shared<std::vector<SectionHeader>>();
   host_.Run(
       Lane::kSum,
-      [this, bytes, rows] {
+      [this, bytes, rows, slice = std::move(slice)] {
         *bytes = std::max(summer_.bytes(), SizeOf(sealed_sum_));
-        *rows = summer_.SparseRows();
+        *rows = summer_.SparseRowsWith(slice);
         std::ranges::copy(HeadersOf(sealed_sum_), std::back_inserter(*rows));
       },
       [this, bytes, rows, done = std::move(done)] {

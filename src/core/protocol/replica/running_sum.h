@@ -29,8 +29,9 @@ class RunningSum {
   void Spoil(StagingKey key);
   // Gives `use` the open sum, on the lane, and starts another.
   void Finish(bool keep, std::function<void(Payload)> use, std::function<void()> done);
-  // Gives the size of the larger sum, and the cost of both, once all that was added is in.
-  void Measure(std::function<void(size_t bytes, RoundCost cost)> done);
+  // Gives the size of the larger sum, and the cost of both with one more slice, once all that was
+  // added is in.
+  void Measure(std::function<void(size_t bytes, RoundCost cost)> done, Payload slice = {});
 
  private:
   void ForgetOpen();

@@ -66,6 +66,11 @@ bool StagingArea::Add(const pb::Stage& stage, Payload slice) {
   return true;
 }
 
+void StagingArea::MeasureWith(Payload slice, std::function<void(RoundCost)> done) {
+  SumUnnamed(SIZE_MAX);
+  sum_.Measure([done = std::move(done)](size_t, RoundCost cost) { done(cost); }, std::move(slice));
+}
+
 bool StagingArea::ExpectsCommit() const {
   return last_summed_ > ledger_.round() ||
          std::ranges::any_of(staged_, [&](const auto& entry) { return sum_.Holds(entry.first); });

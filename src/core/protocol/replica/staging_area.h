@@ -67,6 +67,8 @@ class StagingArea {
   size_t staged_bytes() const { return staged_bytes_; }
   // Of a round with all the steps that are here. Rows that they share count once they are folded.
   RoundCost cost() const { return folded_ > 0 ? slices_cost_ + sums_cost_ : slices_cost_; }
+  // The same with one more slice, and with each row counted once. It sums all steps for that.
+  void MeasureWith(Payload slice, std::function<void(RoundCost)> done);
   // Whether the coordinator has named any of them, so that a commit should soon take some away.
   bool ExpectsCommit() const;
   size_t pushed_bytes() const { return pushed_bytes_; }
