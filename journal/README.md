@@ -146,6 +146,22 @@ The first three tell of the adapter up to 0.7.0, which guessed.
 - [The job and the loss target](job-and-target.md)
 - [Local clusters: ports, orphans and etcd](local-clusters.md)
 
+## The fixes of 0.11.0
+
+- [Rows keep their ages through a change](ages-through-a-change.md)
+- [The defaults read exactly, and push in 16 bits](exact-reads.md)
+- [When the old hosts forget a reshard](forgotten-reshards.md)
+- [No command grows with the job](large-commands.md)
+- [Leaving a loop commits nothing](loops-that-are-left.md)
+- [An automatic clip that spares rare labels](rare-norms.md)
+- [An old row that nobody has pushed to is not old](rare-rows-age.md)
+- [Replacing an export beside a promotion](replacing-exports.md)
+- [Room for rounds and for copies](room-for-rounds.md)
+- [A schedule through launches, `drop_last` and changed functions](schedules-through-launches.md)
+- [A script's optimizer, and the one in force](scripts-optimizers.md)
+- [What a pass leaves out, and what it keeps out](what-a-pass-leaves-out.md)
+- [What is frozen, through launches](what-is-frozen.md)
+
 ## Being told, in 0.10.0
 
 - [Runs, verdicts and reads: the adapter is told what it used to guess](adapter-runs-and-verdicts.md)

@@ -67,16 +67,24 @@ TEST(Alter, LeavesASnapshotAsItWas) {
   EXPECT_THAT(model.Read(spec, {1}, 1), ElementsAre(5));
 }
 
+struct Row {
+  float value = 0;
+  int64_t pushed_at = 0;
+};
+
+void Age(std::vector<Row>& rows, int64_t expire_after, int64_t clock, bool restarts) {
+  for (Row& row : rows) {
+    if (restarts) row.pushed_at = clock;
+    if (expire_after > 0 && clock - row.pushed_at > expire_after) row = {};
+  }
+}
+
 // Whether each change starts the rows' ages again, as under earlier rules.
 class Expiries : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(Alter, Expiries, testing::Bool());
 
 // Through images and snapshots.
 TEST_P(Expiries, AnySeriesMatchesAPlainMap) {
-  struct Row {
-    float value = 0;
-    int64_t pushed_at = 0;
-  };
   auto spec = SparseSpec("t", 1);
   ShardedModel model(1, {spec});
   std::mt19937_64 random(1);
@@ -94,19 +102,14 @@ TEST_P(Expiries, AnySeriesMatchesAPlainMap) {
     model.Push({{&spec, keys, Floats(keys.size(), 1)}});
     model.Commit({.share = 1, .clock = clock});
     for (const uint64_t key : keys) rows[key] = {rows[key].value + 1, clock};
-    for (Row& row : rows) {
-      if (spec.expire_after() > 0 && clock - row.pushed_at > spec.expire_after()) row = {};
-    }
+    Age(rows, spec.expire_after(), clock, /*restarts=*/false);
     if (clock % 20 == 1) model.shards().front().Pin(clock);
     const int64_t expiry = std::array{0, 3, 17, 1000}.at(random() % 4);
     if (random() % 8 == 0 && expiry != spec.expire_after()) {
       const bool restarts = GetParam() || spec.expire_after() == 0;
       spec.set_expire_after(expiry);
       model.Alter(spec, GetParam());
-      for (Row& row : rows) {
-        if (restarts) row.pushed_at = clock;
-        if (expiry > 0 && clock - row.pushed_at > expiry) row = {};
-      }
+      Age(rows, expiry, clock, restarts);
     }
     ASSERT_EQ(model.Read(spec, all), values()) << clock;
     if (clock % 20 == 1) pinned = values();
