@@ -316,11 +316,11 @@ void Ledger::TakeOver(const pb::LedgerState& saved, RoundEffect& effect) {
   *state_.mutable_forebears() = saved.forebears();
   state_.clear_crowding();
   state_.clear_clipping();
+  if (saved.has_clipping()) *state_.mutable_clipping() = saved.clipping();
   if (state_.rules() >= kRulesWithKeptScales && saved.has_loss_scale()) {
     *state_.mutable_loss_scale() = saved.loss_scale();
     state_.mutable_loss_scale()->set_clock(-1);  // No ticket's.
   }
-  if (saved.has_clipping()) *state_.mutable_clipping() = saved.clipping();
 
   *state_.mutable_passes() = saved.passes();
   state_.set_finished_passes(std::max(state_.finished_passes(), saved.finished_passes()));
