@@ -1,5 +1,5 @@
-"""A spare machine is late after a power cut, and the job goes on without it. Once it is back, it must
-take the seat in etcd of a host that is lost. The control waits for it.
+"""A spare machine is late after a power cut, and the job goes on without it. Once it is back, it
+must take the seat in etcd of a host that is lost. The control waits for it.
 
 Promise: docs/deploy.md (Spare machines)
 """

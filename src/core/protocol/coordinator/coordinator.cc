@@ -25,6 +25,16 @@ pb::Status::Replica Describe(const ReplicaRoster& roster, const ReplicaRoster::S
   return replica;
 }
 
+void DescribeRecovery(const Recovery& recovery, const ReplicaRoster& roster, pb::Status& status) {
+  for (const auto& [name, node] : recovery.servers()) {
+    if (roster.FindServer(name) == nullptr) *status.add_spares()->mutable_node() = node;
+  }
+  for (const auto& [name, node] : recovery.silent_next_servers())
+    *status.add_spares()->mutable_node() = node;
+  status.set_waiting_for(recovery.WaitingFor());
+  status.set_lost(recovery.JobIsLost());
+}
+
 // The servers of other layouts go on greeting the coordinators.
 std::optional<uint32_t> LayoutOfSender(const pb::Envelope& envelope) {
   if (envelope.has_replica_beat()) return envelope.replica_beat().node().layout();
@@ -349,13 +359,7 @@ pb::Status Coordinator::Status(const pb::StatusRequest& request) const {
     sequencer_->FillStatus(request, status);
     for (std::string& warning : health_.Warnings()) status.add_warnings(std::move(warning));
   } else if (recovery_) {
-    for (const auto& [name, node] : recovery_->servers()) {
-      if (roster_.FindServer(name) == nullptr) *status.add_spares()->mutable_node() = node;
-    }
-    for (const auto& [name, node] : recovery_->silent_next_servers())
-      *status.add_spares()->mutable_node() = node;
-    status.set_waiting_for(recovery_->WaitingFor());
-    status.set_lost(recovery_->JobIsLost());
+    DescribeRecovery(*recovery_, roster_, status);
   } else if (std::string misfit = Misfit(config_, keeper_.record().slot_map()); !misfit.empty()) {
     status.set_waiting_for(std::move(misfit));
     status.set_cut_off(true);

@@ -93,9 +93,10 @@ const History* ChooseHistory(const std::vector<History>& histories, uint64_t id)
   return chosen == histories.end() ? nullptr : &*chosen;
 }
 
-std::string Describe(const History& history, const History& rival) {
+std::string Describe(const History& history, const History& rival, bool has_resharded) {
   std::vector<std::string> holders = history.HoldersApartFrom(rival);
-  if (holders.empty()) holders.emplace_back("no replica");
+  if (holders.empty())
+    holders.emplace_back(has_resharded ? "none of the servers since the reshard" : "no replica");
   return fmt::format("history {} (versions {} to {}, on {:.120})", history.id(),
                      Parting(history, rival), history.tip().version,
                      fmt::to_string(fmt::join(holders, ", ")));

@@ -32,6 +32,6 @@ struct History {
 std::vector<History> SortIntoHistories(const std::vector<Copy>& copies);
 // The one with that id, or else the one that prevails over each other. Null if none does.
 const History* ChooseHistory(const std::vector<History>& histories, uint64_t id);
-std::string Describe(const History& history, const History& rival);
+std::string Describe(const History& history, const History& rival, bool has_resharded);
 
 }  // namespace paceline

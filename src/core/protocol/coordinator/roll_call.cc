@@ -9,6 +9,11 @@
 namespace paceline {
 namespace {
 
+// A recovery asks only the servers of its own layout.
+constexpr const char* kOldServers =
+    "If the servers from before the reshard have run since, they hold it: to keep it, stop the new "
+    "servers and restart the coordinators with the old job file. ";
+
 bool IsEmpty(const pb::PromiseReply& reply) {
   return reply.applied().round() == 0 && reply.logged().empty();
 }
@@ -231,9 +236,9 @@ std::optional<std::string> RollCall::Lack() const {
   const std::optional<uint32_t> shard = ShardWithoutCommit();
   if (!shard) return std::nullopt;
   std::string lack = fmt::format(
-      "a replica of shard {} that holds version {}, which was committed. If none is left, restore "
-      "a checkpoint into a new job",
-      *shard, committed().version);
+      "a replica of shard {} that holds version {}, which was committed. {}If none is left, "
+      "restore a checkpoint into a new job",
+      *shard, committed().version, config_.layout != 0 && histories_.size() > 1 ? kOldServers : "");
   if (histories_.size() > 1) lack += ", or choose another history: " + DescribeHistories();
   return lack;
 }
@@ -303,7 +308,8 @@ std::string RollCall::DescribeHistories() const {
   std::vector<std::string> histories;
   histories.reserve(histories_.size());
   for (const History& history : histories_)
-    histories.push_back(Describe(history, histories_[&history == histories_.data() ? 1 : 0]));
+    histories.push_back(
+        Describe(history, histories_[&history == histories_.data() ? 1 : 0], config_.layout != 0));
   return fmt::format("the disks hold {}. `paceline go-on --history ID` sets the others aside",
                      fmt::join(histories, " and "));
 }
@@ -349,7 +355,7 @@ std::vector<pb::Release> RollCall::GivenUp() const {
 std::vector<std::string> RollCall::Rivals() const {
   std::vector<std::string> rivals;
   for (const History& rival : histories_) {
-    if (&rival != chosen_) rivals.push_back(Describe(rival, *chosen_));
+    if (&rival != chosen_) rivals.push_back(Describe(rival, *chosen_, config_.layout != 0));
   }
   if (given_up_floor_ != 0) {
     rivals.push_back(fmt::format("the versions up to {}, which were committed", given_up_floor_));
