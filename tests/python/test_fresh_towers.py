@@ -130,7 +130,9 @@ def test_previewed_rows_are_damped_only_if_cold_ones_carry_their_gradient_and_co
                 tower = worker.dense("tower", size=100, **COUNTING)
                 rows = worker.sparse(name, dim=64, **COUNTING | {"age_aware": True})
                 random = np.random.default_rng(rank)
-                drawn = (np.append(0, 1 + random.choice(ids, cold, False)) for _ in range(steps + 1))
+                drawn = (
+                    np.append(0, 1 + random.choice(ids, cold, False)) for _ in range(steps + 1)
+                )
                 for keys, upcoming in itertools.pairwise(drawn):
                     step = worker.begin(timeout=60)
                     step.read({tower: None, rows: keys}, preview=True)
