@@ -40,7 +40,9 @@ still ends them: that run has no restart to mislead, and its manual promises pla
 
 A rank that has left and closes, with no error in flight, writes its session to a record. Those who wait for it raise while that session still
 holds the rank. Using the record of refused verdicts was tried on paper first. But a worker ignores refusals that were there before its own
-verdict, and rank 0 is often first. A new launch looks like a late rank of the old one until rank 0 has started, so the error comes after 10 s.
+verdict, and rank 0 is often first. The first version raised for any such record after 10 s, and an independent test showed it killing the
+quicker ranks of the next launch. Now it counts only if it was written after this worker's optimizer was made, or, after 10 s, if the job has
+never had this rank. A rank that comes that late in a relaunch still waits, with a note in the log.
 A process that ends without `close()` is still awaited, since at exit a preemption looks like a good end.
 
 ## A loader with no batch to fetch

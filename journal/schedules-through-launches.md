@@ -14,9 +14,12 @@ A daily script with one new pass began at 0.04 on each of three days, where it s
 | Record the last loop's name and position | A restart skips finished epochs, so it cannot say whether it has had that loop |
 | **Record the furthest position, and where each loop began** | Two small records. The launch's own position is saved with each epoch |
 
-A scheduler is known by the settings that it was made with. Otherwise a second script of the unnamed run, with a `OneCycleLR` of its own, would
-begin at the first one's end. A named run is one script, so there another scheduler is refused. The steps of a pass that was never finished
-count only once it is. The cost is a read at a loop's beginning and a write at its end, if it has a scheduler.
+A scheduler is known by the settings that it was made with, and a later day with another one is refused. The steps of a pass that was never
+finished count only once it is. The cost is a read at a loop's beginning and a write at its end, if it has a scheduler.
+
+The first version did this in the unnamed run too. An independent test showed a daily script whose `OneCycleLR` is sized for one day: it
+crashed on its second, and a linear decay would have trained at 0 from then on. Nothing there says whether a schedule is for one day or for
+all, so only a named run goes on. That test also found that a cycle which ends exactly with an epoch still raised in the next.
 
 ## `drop_last`
 

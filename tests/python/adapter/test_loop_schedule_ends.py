@@ -39,10 +39,9 @@ def days(job, names, make=steady, in_epochs=False, crash_at=None, **options):
     return seen
 
 
-@pytest.mark.parametrize("run", ["", "january"])
 @pytest.mark.parametrize("in_epochs", [False, True])
-def test_a_run_whose_launches_each_have_one_day_has_one_schedule(job, run, in_epochs):
-    day = partial(days, job, run=run, in_epochs=in_epochs)
+def test_a_run_whose_launches_each_have_one_day_has_one_schedule(job, in_epochs):
+    day = partial(days, job, run="january", in_epochs=in_epochs)
     assert day("a") == [0, 1, 2]
     day("b", crash_at=1)
     assert day("b") == [4, 5]
@@ -57,17 +56,15 @@ def test_a_launch_may_have_any_of_the_earlier_days_too(job):
 
 
 def test_a_rollback_takes_the_days_schedule_back(job, tmp_path):
-    days(job, "a")
+    days(job, "a", run="january")
     paceline.checkpoint(tmp_path / "a", job)
-    days(job, "b")
+    days(job, "b", run="january")
     roll_back(job, tmp_path / "a")
-    assert days(job, "c") == [3, 4, 5]
+    assert days(job, "c", run="january") == [3, 4, 5]
 
 
-def test_a_day_with_another_scheduler_needs_another_run_or_none(job):
+def test_a_day_with_another_scheduler_needs_another_run(job):
     other = partial(StepLR, step_size=2, gamma=1)
-    days(job, "a")
-    assert days(job, "b", other) == [0, 1, 2]
     days(job, "c", run="january")
     with pytest.raises(paceline.InvalidArgument, match=r"other rates or settings.*run="):
         days(job, "d", other, run="january")
@@ -124,3 +121,19 @@ def test_a_cycle_that_is_too_short_stays_at_its_last_rate(worker, caplog):
     assert positions(model, optimizer, cycle, items("all")) == [0, 1, 2, 3, 3, 3]
     assert positions(model, optimizer, cycle, items("more", 6)) == [3, 3]
     assert caplog.text.count("stays at its last rate") == 1
+
+
+def test_a_cycle_for_each_day_begins_anew_in_the_unnamed_run_and_needs_its_own_named_one(job):
+    cycle = partial(OneCycleLR, max_lr=1, total_steps=3, cycle_momentum=False)
+    assert days(job, "a", cycle) == days(job, "b", cycle) == days(job, "c", cycle, run="c")
+    with pytest.raises(paceline.InvalidArgument, match=r"end of its OneCycleLR.*run="):
+        days(job, "d", cycle, run="c")
+
+
+def test_a_cycle_that_is_whole_epochs_short_stays_at_its_last_rate(worker, caplog):
+    model, optimizer = wrap(worker)
+    cycle = OneCycleLR(optimizer, 1, total_steps=3, cycle_momentum=False)
+    epochs = optimizer.epochs("run", 3)
+    seen = [positions(model, optimizer, cycle, items(str(it), 4)) for it in epochs]
+    assert seen == [[0, 1, 2], [2, 2, 2], [2, 2, 2]]
+    assert "stays at its last rate" in caplog.text

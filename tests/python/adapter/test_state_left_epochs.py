@@ -64,7 +64,7 @@ def test_a_script_that_is_never_restarted_may_train_on(worker):
 
 
 @pytest.mark.parametrize("where", ["in the verdict", "above its own batches"])
-def test_a_rank_does_not_wait_for_ever_for_one_that_has_left_and_ended(job, monkeypatch, where):
+def test_a_rank_does_not_wait_for_ever_for_one_that_has_left_and_ended(job, where):
     def run(rank, leaves):
         with launch(job, name=f"w{rank}", rank=rank, workers=2) as made:
             both.wait(60)
@@ -76,7 +76,6 @@ def test_a_rank_does_not_wait_for_ever_for_one_that_has_left_and_ended(job, monk
                     break
 
     both = threading.Barrier(2)
-    monkeypatch.setattr(epochs, "_SECONDS_TO_START", 0)
     with pytest.raises(paceline.InvalidArgument, match=r"rank 0 has left.*stop_job\(\)"):
         in_threads(lambda: run(0, True), lambda: run(1, False))
     in_threads(lambda: run(0, False), lambda: run(1, False))
@@ -111,3 +110,16 @@ def test_an_optimizer_of_the_scripts_own_is_saved_in_the_state(job):
                 layer(torch.ones(1)).backward()
                 own.step()
     assert own.state[layer.bias]["step"] == 3
+
+
+@pytest.mark.parametrize("has_been_there", [False, True])
+def test_a_rank_0_that_had_ended_before_is_awaited_by_a_rank_of_a_new_launch(
+    job, monkeypatch, has_been_there
+):
+    for rank in range(1 + has_been_there):
+        with launch(job, rank=rank, workers=2) as (_, optimizer):
+            next(optimizer.epochs("run", 1))
+    monkeypatch.setattr(epochs, "_SECONDS_TO_START", 0)
+    error = paceline.Unavailable if has_been_there else paceline.InvalidArgument
+    with launch(job, rank=1, workers=2) as made, pytest.raises(error, match="rank 0"):
+        list(made[1].epochs("run", 1, timeout=2))

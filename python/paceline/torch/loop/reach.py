@@ -1,6 +1,8 @@
 """How far a run's loops have moved its schedulers, since a launch need not have all of those loops.
 
-A daily script has only that day's pass. See journal/schedules-through-launches.md.
+A daily script has only that day's pass. In the unnamed run, nothing says whether its schedule is
+for one day or for all, so each launch counts only its own loops.
+See journal/schedules-through-launches.md.
 """
 
 import logging
@@ -32,18 +34,18 @@ class Reach:
         A loop `is_new` unless it goes on in a count that this launch has had.
         """
         rates, course, writes = self._rates, self._course, []
-        self._kind = rates.kind_of(driven) if driven and course.resume else ""
+        self._kind = rates.kind_of(driven) if driven and course.resume and course.run else ""
         self._first = rates.rounds.get(self._kind, 0)
         if self._kind and is_new:
             record = course.in_run(f"rounds before {name}")
             reach = course.records.get(self._record) or {}  # First, since others may be further.
-            if not reach and course.run:
+            if not reach:
                 upgrade.refuse_old_schedule_name(course.records, course.run, course.in_run)
             if (first := course.records.get(record) if reach else None) is None:
                 self._require_known(reach)
                 first = max(reach.get(self._kind, 0), self._first)
             if first > self._first:
-                Stretch(rates, driven).go_to(first - self._first)
+                self._move(driven, first - self._first)
                 rates.note_moved(driven)
                 self._first = rates.rounds[self._kind] = first
                 note = "the schedule goes on at position %d, where earlier launches have left it"
@@ -67,13 +69,16 @@ class Reach:
         if kind:
             records.change([self._record], plan)
 
+    def _move(self, driven: Sequence[Any], rounds: int) -> None:
+        if (stretch := Stretch(self._rates, driven)).length <= rounds:
+            raise InvalidArgument(
+                f"earlier launches of run {self._course.run!r} have come to the end of its "
+                "OneCycleLR. For another cycle, give a new name as Optimizer(..., run=)"
+            )
+        stretch.go_to(rounds)
+
     def _require_known(self, reach: dict[str, int]) -> None:
-        """The unnamed run may have several scripts, each with a schedule of its own."""
-        if (
-            self._course.run
-            and self._kind not in reach
-            and reach.keys() - self._rates.rounds.keys()
-        ):
+        if self._kind not in reach and reach.keys() - self._rates.rounds.keys():
             raise InvalidArgument(
                 f"earlier launches of run {self._course.run!r} have moved a scheduler with other "
                 "rates or settings. To go on in that schedule, make it as they did, and change the "

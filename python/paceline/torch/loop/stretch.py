@@ -103,6 +103,14 @@ class Stretch:
         self._rates.set(place.rates)
 
 
+def reopen_cycles(driven: Sequence[Any]) -> None:
+    """Takes a OneCycleLR that an earlier epoch has ended back to its last step."""
+    for each in driven:
+        if isinstance(each, OneCycleLR) and each.last_epoch == each.total_steps:
+            each.last_epoch -= 2
+            each.step()
+
+
 def _refuse_change() -> None:
     raise InvalidArgument(
         "the rate or a scheduler has changed within a loop, and a restart or another worker would "

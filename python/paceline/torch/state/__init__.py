@@ -36,7 +36,8 @@ Epochs:
   `verdicts of EPOCHS` †: Each kind of verdict that a worker has brought to the latest epoch, and
       the last refusal of one.
   `newcomer to EPOCHS` †: A random number, which each worker draws as it enters them.
-  `rank N gone from EPOCHS` †: The session of a rank that has left them, and has then closed.
+  `rank N gone from EPOCHS` †: The session of a rank that has left them, and the version at
+      which it has then closed.
 Loops and rates:
   `settings of NAME` †: The rates, scheduler settings and `clip_norm` that a loop or epochs began
       with. Of `the schedule` it has `workers`, and of `the count of NAME` the size of a step.

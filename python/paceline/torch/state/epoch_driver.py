@@ -96,7 +96,7 @@ class EpochDriver:
         else:
             raise trail.refusal_of_second_use(terms.label)
         order.keep_place()
-        epochs = Epochs(self._records, name, state, self._rank, not self._rank or terms.any_decides)
+        epochs = Epochs(self._records, name, state, order.seat, not self._rank or terms.any_decides)
         epochs.require_same_data(terms.fingerprint)
         if self._edits.has_trained(name) and epochs.has_work(terms.epochs):
             raise InvalidArgument(

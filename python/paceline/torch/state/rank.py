@@ -33,7 +33,8 @@ class Seat:
     """A rank is one connected worker's."""
 
     def __init__(self, records: Records, rank: int | None) -> None:
-        self._records, self._rank, self._claim = records, rank, Claim(records, f"rank {rank}")
+        self._records, self.rank, self._claim = records, rank, Claim(records, f"rank {rank}")
+        self.is_new = rank is not None and holder_of(records, rank) is None  # To the job.
         if rank is not None:  # For `status`.
             _native.call("worker_set_rank", records.worker._handle.pointer, rank)
 
@@ -43,13 +44,13 @@ class Seat:
 
     def keep(self) -> None:
         """Again before each loop, since a worker that was taken for dead may have a successor."""
-        if self._rank is not None and not self._claim.take():
+        if self.rank is not None and not self._claim.take():
             raise InvalidArgument(
-                f"another live worker has rank {self._rank}, and the two would train one model. "
+                f"another live worker has rank {self.rank}, and the two would train one model. "
                 "Give each experiment a job of its own, or each worker its own rank=, or close "
                 "the other worker"
             )
 
     def leave(self) -> None:
-        if self._rank is not None:
+        if self.rank is not None:
             self._claim.release()
