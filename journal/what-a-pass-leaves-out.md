@@ -14,7 +14,7 @@ With `columns=` leaving out the key, 0.10.0 took known bytes in another partitio
 | **Set it aside** | Chosen. Nothing can tell the two cases apart, so the operator is asked. The hash of the bytes alone takes the word that text has for its opening, and so no room |
 
 So a file's hash depends on no option. It cost a warning for each such move, and one more read of every file under an unread key after the upgrade, since stamps no longer cover those keys.
-A file that moves while it is half trained is no longer followed: both its rest and its new path are named.
+The first version also set aside a file that moved while it was half trained, so `admit` trained its first rows twice. A tester showed that, and such a part now goes on from its new path.
 
 ## Keys of an exclusion
 

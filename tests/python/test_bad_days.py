@@ -239,9 +239,9 @@ def test_a_checkpoint_knows_its_days_among_thousands_of_files(cluster, tmp_path)
     assert trained(cluster, "p", data, 500) == ids(*range(2, 46))
 
 
-def train_table(cluster, table):
+def train_table(cluster, table, **options):
     with cluster.connect("w") as worker:
-        loop = worker.steps(paceline.TablePass("p", table, 10))
+        loop = worker.steps(paceline.TablePass("p", table, 10, **options))
         return [id for _, batch in skipping(loop) for id in ids_of(batch)]
 
 
@@ -285,6 +285,23 @@ def test_a_table_is_not_begun_afresh_if_a_compaction_hides_an_excluded_file(
         DeltaTable(table).delete("day = 1")
         paceline.exclude("p", bad, cluster.job, undo=True)
     assert sorted(train_table(cluster, table)) == ids(0)
+
+
+def test_an_excluded_file_outside_a_tables_filters_has_not_left_it(cluster, tmp_path):
+    table = tmp_path / "table"
+    paceline.checkpoint(tmp_path / "saved", cluster.job)
+    append(table, 0), append(table, 1), train_table(cluster, table)
+    paceline.exclude("p", next((table / "day=0").iterdir()), cluster.job)
+    paceline.restore(tmp_path / "saved", cluster.job, replace=True)
+    assert train_table(cluster, table, filters=[("day", ">=", 1)]) == ids(1)
+
+
+@pytest.mark.parametrize("wait", [0, 1])
+def test_filters_over_a_folder_with_no_partitions_are_refused(cluster, tmp_path, wait):
+    write(tmp_path / "data" / "a.parquet", 0, 10)
+    trained(cluster, "p", tmp_path / "data", 10)
+    with pytest.raises(ValueError, match="partition columns"):
+        trained(cluster, "p", tmp_path / "data", 10, filters=[("id", ">", 0)], wait=wait)
 
 
 def test_checkpoints_are_listed_with_the_files_that_they_have_trained_on(cluster, tmp_path):

@@ -450,6 +450,17 @@ def test_an_equal_file_that_follows_a_deleted_one_awaits_a_verdict(cluster, fold
     assert trained(cluster, "p", folder, 8, columns=["id"]) == span(0, 30)
 
 
+@pytest.mark.parametrize("to", ["state=done", "done"])
+def test_unfinished_files_are_followed_into_another_partition(cluster, folder, to):
+    write(folder / "state=new/a.parquet", 0, 30)
+    write(folder / "state=new/b.parquet", 30, 60)
+    options = {"columns": ["id"], "shuffle": 1}
+    first = first_batch(cluster, "p", folder, 8, **options)
+    (folder / "state=new").rename(folder / to)
+    assert sorted(first + trained(cluster, "p", folder, 8, **options)) == span(0, 60)
+    assert not warnings(cluster)
+
+
 def test_columns_cost_the_record_of_a_pass_no_room(folder, tmp_path):
     for part in range(200):
         write(folder / "day=1" / f"{part}.parquet", part, part + 1)

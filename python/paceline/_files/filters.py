@@ -26,7 +26,9 @@ def chosen(values: Mapping[str, Any], count: int, filters: Filters) -> Any:
         ) from error
 
 
-def in_window(listed: Sequence[Found], filters: Filters, troubles: Troubles) -> list[Found]:
+def in_window(
+    listed: Sequence[Found], filters: Filters, troubles: Troubles, wait: float
+) -> list[Found]:
     named = _keys_in(filters) & {key for file in listed for key in file.partition}
     files = []
     for file in listed:
@@ -34,10 +36,14 @@ def in_window(listed: Sequence[Found], filters: Filters, troubles: Troubles) -> 
             files.append(file)
         elif file.status.st_size:
             troubles[file.path] = STRAY
-    if not files:
+    # With no partition at all, the filters are at fault, unless the first is yet to come.
+    has_data = any(
+        it.status.st_size and (not wait or it.path.suffix == ".parquet") for it in listed
+    )
+    if not files and not has_data:
         return []
     pa, partitions = arrow(), [file.partition for file in files]
-    keys = set(partitions[0]).intersection(*partitions)
+    keys = set(partitions[0]).intersection(*partitions) if files else set()
     integers = integer_keys(file.path for file in listed)
     texts = {key: pa.array([it[key] for it in partitions], pa.string()) for key in sorted(keys)}
     values = {key: it.cast(pa.int32()) if key in integers else it for key, it in texts.items()}

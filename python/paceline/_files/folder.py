@@ -64,7 +64,7 @@ class Folder(Source):
         if (seed := self._options.shuffle) is not None:
             listed.sort(key=lambda it: place_in_shuffle(Path(*it.folders, it.path.name), seed))
         filters = self._options.filters
-        files = in_window(listed, filters, troubles) if filters else listed
+        files = in_window(listed, filters, troubles, self._options.wait) if filters else listed
         self._outside = {file.shown for file in listed} - {file.shown for file in files}
         self._files, self._reader = files, Reader(self._options, files, listed, self._hashed)
         self._by_shown = {file.shown: file.path for file in files}

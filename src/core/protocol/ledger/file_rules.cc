@@ -131,7 +131,7 @@ class Judge {
     if (former == FormerMatch::kContents) return Name(pb::NamedFile::COPY, reading, kCopy);
     if ((has_path || former == FormerMatch::kPath) && !reuse_paths)
       return Name(pb::NamedFile::SET_ASIDE, reading, kKnownPath);
-    if (may_have_moved) return Name(pb::NamedFile::SET_ASIDE, reading, kMoved);
+    if (may_have_moved) return TakeMoved(reading, known);
     if (has_opening || MatchFormerOpening(pass_, reading.former()))
       return Name(pb::NamedFile::SET_ASIDE, reading, kKnownOpening);
     if (record_.has_former_keys() && FitsStrongTrace(pass_, reading.former()))
@@ -143,6 +143,23 @@ class Judge {
       return Add(pb::NamedFile::SET_ASIDE, reading, kMayBeFormer).set_version(kHeld);
     if (reading.has_rest()) known.NoteTakenText(file);
     reading.rest().after().empty() ? Append(reading.part()) : AppendRest(reading);
+  }
+
+  // If the pass has yet to finish these bytes, it goes on with them in their new partition.
+  void TakeMoved(const pb::Reading& reading, const KnownFiles& known) {
+    const pb::Source& file = reading.part().source();
+    const std::string hash = known.HashAsRead(reading);
+    const auto part = std::ranges::find_if(*pass_.mutable_parts(), [&](const pb::Part& each) {
+      const pb::Source& old = each.source();
+      return !old.hash().empty() && old.refusal().empty() && !old.is_former() &&
+             (BytesKeyOf(old) == BytesKeyOf(file) || old.hash() == hash);
+    });
+    if (part == pass_.mutable_parts()->end())
+      return Name(pb::NamedFile::SET_ASIDE, reading, kMoved);
+    *part->mutable_source() = file;
+    Index(*part);
+    Revive(pass_, *part);
+    Name(pb::NamedFile::COPY, reading, kCopy);
   }
 
   // Serves only logs from before rules 11.

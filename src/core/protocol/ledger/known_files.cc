@@ -29,10 +29,6 @@ std::vector<std::string_view> HashesOf(const pb::Source& file) {
   return hashes;
 }
 
-uint64_t BytesKeyOf(const pb::Source& file) {
-  return file.bytes_key() != 0 ? file.bytes_key() : KeyOf(file);
-}
-
 std::string HashIn(const google::protobuf::RepeatedField<uint64_t>& words, int entry) {
   std::string hash;
   for (const uint64_t half : {words[entry + kFirstHalf], words[entry + kSecondHalf]}) {
@@ -96,6 +92,11 @@ bool KnownFiles::MayHaveMoved(const pb::Reading& reading) const {
   const uint64_t bytes = BytesKeyOf(reading.part().source());
   return has_opening_.at(bytes) || !by_hash_.at(bytes).empty() ||
          !by_path_.at(reading.key_as_read()).empty();
+}
+
+std::string KnownFiles::HashAsRead(const pb::Reading& reading) const {
+  const std::vector<int>& entries = by_path_.at(reading.key_as_read());
+  return entries.empty() ? "" : HashAt(entries.front());
 }
 
 bool KnownFiles::Note(const pb::Source& file) {
@@ -189,6 +190,10 @@ void ForgetStamps(pb::PassRecord& pass, std::string_view hash) {
 
 uint64_t KeyOf(const pb::Source& file) {
   return file.hash().empty() ? HashOf(file.path()) : HalfOf(file.hash(), 0);
+}
+
+uint64_t BytesKeyOf(const pb::Source& file) {
+  return file.bytes_key() != 0 ? file.bytes_key() : KeyOf(file);
 }
 
 absl::flat_hash_set<uint64_t> KeysOfKnown(const pb::FileRecord& record) {

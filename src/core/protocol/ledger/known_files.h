@@ -36,6 +36,8 @@ class KnownFiles {
   bool HasOpening(const pb::Source& file) const;
   // In any partition. False unless the reading has a `key_as_read`.
   bool MayHaveMoved(const pb::Reading& reading) const;
+  // Of the file that had its `key_as_read` as an alias. Empty if none did.
+  std::string HashAsRead(const pb::Reading& reading) const;
   // Returns whether these bytes are new at this path.
   bool Note(const pb::Source& file);
   void NoteTakenText(const pb::Source& file);
@@ -65,6 +67,8 @@ void ForgetStamps(pb::PassRecord& pass, std::string_view hash);
 
 // 64 bits that stand for a part's bytes, or for its path if it has no hash.
 uint64_t KeyOf(const pb::Source& file);
+// The same in any partition, if the file was read under rules 12.
+uint64_t BytesKeyOf(const pb::Source& file);
 absl::flat_hash_set<uint64_t> KeysOfKnown(const pb::FileRecord& record);
 // Each is the hash of a path, and the key of bytes that have lain there.
 absl::flat_hash_set<std::pair<uint64_t, uint64_t>> PlacesOfKnown(const pb::FileRecord& record);
