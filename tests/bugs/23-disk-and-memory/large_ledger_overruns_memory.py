@@ -9,9 +9,10 @@ import contextlib
 import os
 from concurrent.futures import ThreadPoolExecutor
 
+import limited
+
 import paceline
 
-import limited
 import verdict
 
 WORKERS, CURSOR_BYTES = 2500, 16 if verdict.CONTROL else 16 << 10
