@@ -150,7 +150,7 @@ def test_a_start_that_was_cut_off_reads_the_next_ones_values_once(worker, is_new
 
 
 def test_a_large_growth_reads_its_values_once(worker):
-    count = 2**17
+    count = 2**19
     start(table(6), worker)
     start(model := table(count, iter(ones(count))), worker, strict=False)
     assert model(torch.arange(count)).flatten().tolist() == [0] * 6 + [1] * (count - 6)
