@@ -7,10 +7,6 @@
 
 namespace paceline {
 
-// A rollback knows of the own batches of a name's earlier processes, and of those that another
-// rollback has brought back.
-constexpr uint32_t kRulesWithKeptEnds = 12;
-
 // Call it before the record is archived, or taken over by another process.
 void NoteEnded(pb::LedgerState& state, const pb::WorkerRecord& worker);
 // Likewise for a takeover. If the record's process has closed with no cursor, the next one cannot

@@ -11,7 +11,6 @@
 #include <set>
 
 #include "core/protocol/ledger/clipping.h"
-#include "core/protocol/ledger/ended_members.h"
 #include "core/protocol/ledger/exclusions.h"
 #include "core/protocol/ledger/fleet.h"
 #include "core/protocol/ledger/ledger.h"
