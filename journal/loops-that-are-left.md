@@ -10,10 +10,11 @@ and Lightning, which never asks for the batch after the last, saved a model with
 |---|---|
 | The step notes that its read or push has failed | It misses `paused()`, a read after `step()`, and the script's own `ticket.wait()` |
 | Every loop that is left goes on when it is asked again | `limit_train_batches`, and any `break` in a loop of epochs, must begin again as in PyTorch |
-| **The thread counts its `Unavailable` and `PushRefused`, and a loop compares that count with the one at its last batch's beginning or end** | It covers all of them |
+| Count the thread's `Unavailable` and `PushRefused` since the last batch began or ended | An independent test polled a barrier after each step, and lost every second epoch |
+| **Hold the latest such error weakly. It has left the loop if it still exists as the loop is let go** | It covers all of them, and a handled one is gone |
 
 The loop is found again by its batches, and not by the object that `steps()` gave, since most retries call `steps()` anew. With other
-options it is refused, as they are part of the loop. One case is still ambiguous: a script that catches a timeout after `step()`, breaks,
+options it is refused, as they are part of the loop. One case is still ambiguous: a script that catches a timeout after `step()`, keeps that error, breaks,
 and loops over the same batches. That goes on where it was, which is what the manual says of `Unavailable`.
 
 ## A loop that is never asked again

@@ -21,7 +21,11 @@ The first version did this in the unnamed run too. An independent test showed a 
 crashed on its second, and a linear decay would have trained at 0 from then on. Nothing there says whether a schedule is for one day or for
 all, so only a named run goes on. That test also found that a cycle which ends exactly with an epoch still raised in the next.
 
+A script that makes the same scheduler anew for each pass says so by doing it, and that kind then always begins at 0.
+
 ## `drop_last`
+
+A run whose schedule 0.10.0 has begun keeps the old count, since its later loops have recorded where they began.
 
 With 1,000 examples, batches of 32 and two ranks, DDP takes 15 steps and a pass has 31 batches.
 
@@ -44,7 +48,8 @@ until the script says how many workers it is for.
 
 Comparing its code and closure would refuse a renamed variable or another Python. So it is called at about 70 positions up to a million, a
 fifth apart, and launches compare a checksum. Release 0.9.0 called it in the middle of a run, and refused a batch that grows by design. Now both
-launches call it at the same place in the script. An object with state is not called, since `state_dict()` has that. A milestone that moves
+launches call it at the same place in the script. An independent test showed that calling it spoils a function with a memory, and that one which reads
+`state` was taken for another in a restart. So only a function of plain numbers and `math` is called. A milestone that moves
 between two sampled positions is not noticed.
 
 ## The upgrade from `schedule=`

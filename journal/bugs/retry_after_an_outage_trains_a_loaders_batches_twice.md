@@ -5,7 +5,7 @@ lost a queue's batch.
 
 **Cause:** only an error of the loop's own `next()` kept it for another `for`. One in its body looked like a `break`.
 
-**Fix:** the loop knows of any `Unavailable` or `PushRefused` since a batch last began or ended, and is then only suspended. See
+**Fix:** the loop knows when `Unavailable` or `PushRefused` has left it, and is then only suspended. See
 [loops-that-are-left](../loops-that-are-left.md).
 
 **Test:** `tests/python/adapter/test_loop_interruptions.py`.

@@ -1,10 +1,12 @@
 """What the package raises."""
 
 import threading
+import weakref
 
 
 class _Interruptions(threading.local):
-    count = 0  # This thread's errors after which a loop goes on, if it is asked again.
+    # This thread's latest error after which a loop goes on. It is gone once it has been handled.
+    latest: "weakref.ref[Exception] | None" = None
 
 
 interruptions = _Interruptions()
@@ -19,7 +21,7 @@ class Error(Exception):
 class _Interruption(Error):
     def __init__(self, *arguments: object) -> None:
         super().__init__(*arguments)
-        interruptions.count += 1
+        interruptions.latest = weakref.ref(self)
 
 
 class InvalidArgument(Error, ValueError):

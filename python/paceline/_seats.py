@@ -3,7 +3,7 @@
 import json
 
 from paceline import _convert, _native
-from paceline._errors import Unavailable, interruptions
+from paceline._errors import Unavailable
 from paceline._worker import Worker
 
 PREFIX = "paceline."
@@ -21,8 +21,7 @@ def wait(
     try:
         _call(worker, {"barrier": barrier, "number": number, "waits": True, **terms}, seconds)
     except Unavailable as error:
-        _native.failures.count -= 1  # These count the errors which the script has seen.
-        interruptions.count -= 1
+        _native.failures.count -= 1  # That counts the errors which the script has seen.
         return str(error)
     return None
 

@@ -107,6 +107,22 @@ def test_a_break_after_a_timeout_that_its_batch_has_survived_ends_the_loop(worke
     assert rows_of(model) == [2] + [0] * (ROWS - 1)
 
 
+@pytest.mark.parametrize("keeps_iterator", [False, True])
+def test_a_timeout_that_the_body_has_handled_makes_no_retry(worker, outage, keeps_iterator):
+    model, optimizer = wrap(worker)
+    for _ in range(2):
+        loop = optimizer.steps(ONES)
+        for batch in (_kept := iter(loop)) if keeps_iterator else loop:
+            model(batch).backward()
+            optimizer.step()
+            fail_once(outage, "ticket_wait")
+            with suppress(paceline.Unavailable):
+                optimizer.ticket.wait()
+            if batch == 1:
+                break
+    assert rows_of(model) == [2, 2] + [0] * (ROWS - 2)
+
+
 class Program:
     """At any point it may raise, break or meet a timeout. It catches that, and asks again."""
 

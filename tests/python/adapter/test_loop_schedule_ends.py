@@ -1,5 +1,6 @@
 """A schedule goes on from one launch to the next, and ends where it would under DDP."""
 
+import contextlib
 from functools import partial
 
 import pytest
@@ -137,3 +138,33 @@ def test_a_cycle_that_is_whole_epochs_short_stays_at_its_last_rate(worker, caplo
     seen = [positions(model, optimizer, cycle, items(str(it), 4)) for it in epochs]
     assert seen == [[0, 1, 2], [2, 2, 2], [2, 2, 2]]
     assert "stays at its last rate" in caplog.text
+
+
+def test_a_scheduler_that_is_made_anew_for_each_day_begins_at_0_in_any_launch(job):
+    def script(names, crash_in=None):
+        with contextlib.suppress(Crash), paceline.connect(job) as worker:
+            for name in names:
+                model, optimizer = wrap(worker, run="january")
+                crash_at = 1 if name == crash_in else None
+                seen.extend(
+                    positions(model, optimizer, steady(optimizer), items(name, 4), crash_at)
+                )
+
+    seen = []
+    script("ab", crash_in="b")
+    script("bc")
+    script("d")
+    assert seen == [0, 1, 2, *[1, 2], *[0, 1, 2] * 2]
+
+
+def test_a_function_with_state_is_called_only_for_the_runs_positions(job):
+    called = set()
+    days(job, "a", partial(LambdaLR, lr_lambda=lambda it: called.add(it) or 1), run="january")
+    assert called == {0, 1, 2, 3}
+
+
+def test_a_schedule_that_0_10_0_has_begun_goes_on_rounding_up(job):
+    with launch(job, workers=2) as (model, optimizer):
+        optimizer._rig.course.require_same("the schedule", {"Optimizer(workers=)": 2})
+        positions(model, optimizer, scheduler := steady(optimizer), items("a", 4, drop_last=True))
+    assert scheduler.last_epoch == 2

@@ -38,6 +38,10 @@ def test_the_model_stands_at_one_version_until_a_barrier_brings_the_others_steps
         assert first.saved() == 2
     worker.barrier("end", 2)
     assert first.model[0].weight.sum().item() == first.saved() == 5
+    with paceline.connect(job) as other:
+        Counter(other).train(1)
+    worker.barrier("end", 3)  # Its loop's steps were all in by the last one.
+    assert first.saved() == 5
 
 
 def test_a_barrier_does_not_mix_loaded_weights_with_newer_ones(job, worker):

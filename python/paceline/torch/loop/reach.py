@@ -17,6 +17,8 @@ from paceline.torch.loop.stretch import Stretch
 from paceline.torch.state import upgrade
 from paceline.torch.state.course import Course
 
+_ANEW = -1  # For a kind that the script makes anew for its loops. Each of those begins at 0.
+
 
 class Reach:
     """Schedulers are known by the settings that they were made with. Each count is in rounds."""
@@ -33,12 +35,21 @@ class Reach:
 
         A loop `is_new` unless it goes on in a count that this launch has had.
         """
-        rates, course, writes = self._rates, self._course, []
+        rates, course = self._rates, self._course
+        writes: list[Callable[[], object]] = []
         self._kind = rates.kind_of(driven) if driven and course.resume and course.run else ""
         self._first = rates.rounds.get(self._kind, 0)
+        if self._first and not any(map(rates.has_moved, driven)):
+            self._first = rates.rounds[self._kind] = _ANEW
+            writes.append(partial(self._record_reach, self._kind, _ANEW))
+        if self._first == _ANEW:
+            self._kind = ""
         if self._kind and is_new:
             record = course.in_run(f"rounds before {name}")
             reach = course.records.get(self._record) or {}  # First, since others may be further.
+            if reach.get(self._kind) == _ANEW:
+                rates.rounds[self._kind], self._kind = _ANEW, ""
+                return []
             if not reach:
                 upgrade.refuse_old_schedule_name(course.records, course.run, course.in_run)
             if (first := course.records.get(record) if reach else None) is None:
@@ -51,7 +62,7 @@ class Reach:
                 note = "the schedule goes on at position %d, where earlier launches have left it"
                 logging.getLogger("paceline").warning(note, first)
             writes.append(partial(course.records.put_once, record, first))
-        return [*writes]
+        return writes
 
     def note(self, position: int) -> None:
         """Where the latest loop has left them, counted from its beginning."""
@@ -59,15 +70,19 @@ class Reach:
             self._rates.rounds[self._kind] = self._first + position
 
     def end_loop(self) -> None:
-        records, kind = self._course.records, self._kind
+        if self._kind:
+            self._record_reach(self._kind, self._rates.rounds.get(self._kind, 0))
+
+    def _record_reach(self, kind: str, rounds: int) -> None:
+        records = self._course.records
 
         def plan() -> list[Atom]:
-            reach, rounds = records.get(self._record) or {}, self._rates.rounds.get(kind, 0)
-            is_further = rounds > reach.get(kind, 0)
-            return records.atoms(self._record, reach | {kind: rounds}) if is_further else []
+            reach = records.get(self._record) or {}
+            known = reach.get(kind, 0)
+            is_news = known != _ANEW and (rounds == _ANEW or rounds > known)
+            return records.atoms(self._record, reach | {kind: rounds}) if is_news else []
 
-        if kind:
-            records.change([self._record], plan)
+        records.change([self._record], plan)
 
     def _move(self, driven: Sequence[Any], rounds: int) -> None:
         if (stretch := Stretch(self._rates, driven)).length <= rounds:
