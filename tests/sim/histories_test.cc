@@ -68,7 +68,8 @@ TEST_F(TwoHistories, OfTwoWithStepsTheRunningOneWinsOrElseTheOperatorChooses) {
   Add("c", 0, 1, 10, 10);
   EXPECT_EQ(Choice("b"), "b");
   EXPECT_EQ(Choice(), "the operator's");
-  EXPECT_THAT(Describe(histories_[1], histories_[0]), HasSubstr("(versions 11 to 15, on b)"));
+  EXPECT_THAT(Describe(histories_[1], histories_[0], /*has_resharded=*/false),
+              HasSubstr("(versions 11 to 15, on b)"));
   EXPECT_EQ(ChooseHistory(histories_, histories_[1].id()), &histories_[1]);
 }
 
