@@ -23,7 +23,8 @@ The last are the median peak of 60 swings in one direction, over the calm norm, 
 
 The obvious cure, the second row, fails: a click in one clock of a hundred is 50 times the mean whichever norm is followed. Our next guess, that any jump may teach the limit, let a quick swing teach itself and run away.
 
-**We chose the last row, and let the clock after a spike be as large,** since what it lost were clicks in two clocks in a row. Apart from that, norms that stay over ten times the limit, in every round of a clock and in the next round, lift the limit at once.
+**We chose the last row, and let the clock after a spike be as large,** since what it lost were clicks in two clocks in a row. Apart from that, norms that stay over ten times the limit, in every round of a clock and in the next round, lift the limit: at once in the first 20 clocks, and later by doubling in each clock.
+We had first lifted it at once at any age, and a tester showed that two bad batches in a row then turned the clip off for over 80 clocks.
 
 ## What it costs
 

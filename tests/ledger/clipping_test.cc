@@ -88,6 +88,14 @@ TEST_F(Clipping, AutoCatchesUpAfterATinyFirstNorm) {
   for (int clock = 0; clock < 30; ++clock) EXPECT_EQ(Factor({"a"}, kAutoClip, 1), 1);
 }
 
+TEST_F(Clipping, AutoCutsAFewBadBatchesInARowButFollowsALastingRise) {
+  Begin(kLockstep, {"a"});
+  for (int clock = 0; clock < 30; ++clock) Factor({"a"}, kAutoClip, 2);
+  for (int clock = 0; clock < 3; ++clock) EXPECT_LT(Factor({"a"}, kAutoClip, 2e4), 1e-3);
+  for (int clock = 3; clock < 12; ++clock) Factor({"a"}, kAutoClip, 2e4);
+  EXPECT_GT(Factor({"a"}, kAutoClip, 2e4), 0.1);
+}
+
 TEST_F(Clipping, APartOfAClockIsJudgedWithTheLatestOfTheRest) {
   Begin(kAsync, {"a", "b", "c", "d"});
   Factor({"a", "b", "c", "d"}, 0, 0);

@@ -126,3 +126,12 @@ def test_rows_in_16_bits_go_on_turning_at_their_max_norm(worker):
             rows = paceline.observe(worker.job).read({"rows": KEYS})["rows"].astype(np.float64)
             assert np.linalg.norm(rows, axis=1).max() <= 1
     assert np.linalg.norm(rows - goal, axis=1).mean() < 0.06
+
+
+def test_rows_in_16_bits_stand_still_at_their_max_norm_at_rate_zero(worker):
+    start = np.random.default_rng(0).normal(size=(50, 16))
+    options = {"optimizer": paceline.SGD(0.1), "store_bf16": True, "max_norm": 1}
+    worker.sparse("rows", 16, values=(KEYS, start), **options)
+    before = paceline.observe(worker.job).read({"rows": KEYS})["rows"]
+    worker.begin().push({"rows": (KEYS, start)}, examples=1, lr_scale=0).wait(60)
+    assert_array_equal(paceline.observe(worker.job).read({"rows": KEYS})["rows"], before)

@@ -149,3 +149,28 @@ def test_ftrl_goes_on_from_starting_values_and_assignments(up, tmp_path, options
     paceline.restore(tmp_path / "saved", cluster.job, replace=True)
     with cluster.connect("w") as worker:
         np.testing.assert_array_equal(after_a_small_push(worker), went_on)
+
+
+def test_ftrl_keeps_its_state_if_weights_are_assigned_as_they_are(up):
+    with up(patient=True, replicas=1).connect("w") as worker:
+        observer = paceline.observe(worker.job)
+        for name in "edited", "twin":
+            worker.dense(name, 2, optimizer=paceline.FTRL(lr=0.1, l1=5))
+        for _ in range(8):
+            worker.begin().push({"edited": [1, -10], "twin": [1, -10]}, examples=1).wait(60)
+            read = observer.read({"edited": None, "twin": None})
+            worker.assign({"edited": read["edited"]})
+    assert read["edited"].tolist() == read["twin"].tolist()
+    assert read["edited"].all()
+
+
+@pytest.mark.parametrize("limit", [{"clamp": (-1, 1)}, {"max_norm": 2}])
+def test_ftrl_goes_on_from_dense_weights_as_their_constraint_leaves_them(up, limit):
+    with up(patient=True, replicas=1).connect("w") as worker:
+        ftrl = paceline.FTRL(lr=0.1)
+        worker.dense("tower", 12, shape=(3, 4), optimizer=ftrl, values=np.full(12, 5), **limit)
+        for expected in 0.95, 1 - 0.1 / (1 + 2**0.5):
+            worker.begin().push({"tower": np.ones(12)}, examples=1).wait(60)
+            read = paceline.observe(worker.job).read({"tower": None})
+            np.testing.assert_allclose(read["tower"], expected, rtol=1e-5)
+            worker.assign({"tower": np.full(12, 5)})

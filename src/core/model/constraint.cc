@@ -162,6 +162,11 @@ bool Constraint::Apply(std::span<float> weights) const {
 }
 
 void Constraint::ApplyBeforePacking(std::span<float> row) const {
+  // An update of nothing leaves nothing to round, and so needs no room.
+  if (std::ranges::all_of(row, [](float x) { return TowardsZeroIn16Bits(x) == x; })) {
+    Apply(row);
+    return;
+  }
   Constraint inner = *this;
   inner.packed_ = false;
   inner.max_norm_ /= kBf16Growth;

@@ -183,15 +183,25 @@ uint64_t DenseTable::Assign(const Section& section, int64_t /*clock*/) {
   return Fingerprint(section.values, Mix(id() + section.first) + section.plane);
 }
 
+// The state must give the weights as Constrain will leave them, so this takes whole rows.
 uint64_t DenseTable::Adopt(const Section& assigned, const UpdateRule& adoption) {
+  const size_t row = spec().max_norm() > 0 ? spec().size() / spec().shape(0) : 1;
+  const size_t from = assigned.first - stripe_.begin;
+  const size_t begin = from / row * row;
+  std::vector<float> weights((from + assigned.rows + row - 1) / row * row - begin);
+  for (size_t i = 0; i < weights.size(); ++i)
+    weights[i] = planes_[0][(begin + i) / kPartFloats].floats()[(begin + i) % kPartFloats];
+  const size_t unit = spec().max_norm() > 0 ? row : weights.size();
+  for (size_t first = 0; first < weights.size(); first += unit)
+    constraint().Apply(std::span(weights).subspan(first, unit));
   uint64_t fingerprint = 0;
-  for (size_t done = 0; done < assigned.rows;) {
-    const size_t at = assigned.first - stripe_.begin + done;
-    const size_t count = std::min(kPartFloats - at % kPartFloats, assigned.rows - done);
-    Planes runs = {};
-    for (size_t plane = 0; plane < planes_.size(); ++plane)
+  for (size_t done = 0; done < weights.size();) {
+    const size_t at = begin + done;
+    const size_t count = std::min(kPartFloats - at % kPartFloats, weights.size() - done);
+    Planes runs = {&weights[done]};
+    for (size_t plane = 1; plane < planes_.size(); ++plane)
       runs[plane] = &Owned(planes_[plane][at / kPartFloats])[at % kPartFloats];
-    adoption.Apply(assigned.values.subspan(done, count), runs);
+    adoption.Apply(std::span(weights).subspan(done, count), runs);
     fingerprint += Fingerprint({runs[1], count}, id() + at);
     done += count;
   }

@@ -3,6 +3,10 @@
 namespace paceline {
 namespace {
 
+float WeightFor(float z, float root, float l1, float beside_root) {
+  return Saturate((Clamp(z, l1) - z) / (root + beside_root));
+}
+
 // The z from which Ftrl works out this weight. Any within l1 gives 0, so 0 starts afresh.
 float StateFor(float w, float root, float l1, float beside_root) {
   return w == 0 ? 0 : Saturate(-w * (root + beside_root) - std::copysign(l1, w));
@@ -18,7 +22,7 @@ struct Ftrl {
     squares = Saturate(squares + g * g);
     const float root = std::sqrt(squares);
     z = Saturate(z + Saturate(lr * g) - Saturate((root - old_root) * w));
-    w = Saturate((Clamp(z, l1) - z) / (root + beside_root));
+    w = WeightFor(z, root, l1, beside_root);
   }
 
   Gradient gradient;
@@ -30,7 +34,9 @@ struct Ftrl {
 
 struct Adoption {
   void operator()(float /*sum*/, const float& w, float& z, const float& squares) const {
-    z = StateFor(w, std::sqrt(squares), l1, beside_root);
+    const float root = std::sqrt(squares);
+    // A weight that stays at 0 must keep what it has gathered towards l1.
+    z = WeightFor(z, root, l1, beside_root) == w ? z : StateFor(w, root, l1, beside_root);
   }
 
   float l1;

@@ -32,12 +32,15 @@ double SpikeAllowed(const pb::Clipping& past, const Round& round) {
 }
 
 // The running norm follows clipped norms, and so would take hundreds of clocks to reach gradients
-// that stay far above it.
+// that stay far above it. If it is young, it has little to go by. Otherwise these may be a few bad
+// batches, so it only doubles in each clock.
 double CaughtUp(const pb::Clipping& past, const Round& round) {
   double least = round.squared_norm() / round.share();
   for (const Round& it : past.rounds()) least = std::min(least, it.squared_norm() / it.share());
   const double lasting = std::sqrt(least) / kAutoTimesRunningNorm;
-  return lasting > kFarAbove * past.running_norm() ? lasting : past.running_norm();
+  if (lasting <= kFarAbove * past.running_norm()) return past.running_norm();
+  if (past.clocks() < kRunningClocks) return lasting;
+  return std::min(lasting, past.running_norm() * (1 + round.share()));
 }
 
 double ClipFactor(const pb::Manifest& manifest, double norm, double auto_limit) {
