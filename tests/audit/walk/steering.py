@@ -55,6 +55,8 @@ def command(*words, kill_after=0, refusal=None):
 
 
 class Operator:
+    has_excluded = False
+
     def __init__(self):
         self.checkpoints, self.exports, self.erased = [], [], set()
         self.exported, self.narrowed = [], set()
@@ -137,6 +139,7 @@ class Operator:
             command("promote", random.choice(self.exported))
 
     def exclude(self):
+        self.has_excluded = True
         name = f"e{FILE_PASS.read_text()}"
         command("exclude", name, f"files/{random.randrange(1, FILES)}.txt")
         self.narrowed.add(name)
@@ -147,7 +150,8 @@ class Operator:
             return
         log("rollback0", name=(path := random.choice(kept)))
         words = "restore", path, "--replace", "--undo-ended"
-        excluded = "the checkpoint has trained on"  # The judge then finds no era for it.
+        # The judge then finds no era for it.
+        excluded = "the checkpoint has trained on" if self.has_excluded else None
         while not command(*words, kill_after=random.choice([0, 0, 0, 0.1, 1]), refusal=excluded):
             time.sleep(0.5)
         while not ((status := self.status()) and status["can_commit"]):
