@@ -4,6 +4,8 @@ import json
 import os
 import random
 import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
@@ -19,7 +21,7 @@ def start(up):
     job = up(shards=1, replicas=1).job
 
     def start(*words):
-        command = ["paceline", *map(str, words), "--job", job]
+        command = [Path(sys.executable).with_name("paceline"), *map(str, words), "--job", job]
         return subprocess.Popen(command, text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
 
     return start
