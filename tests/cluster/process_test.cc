@@ -34,6 +34,15 @@ TEST(Process, IsFoundByItsIdentityAndNotByItsPid) {
   EXPECT_FALSE(Process::Find(identity));
 }
 
+TEST(Process, KeepsAnEarlySigtermIfItIsToBeDeferred) {
+  Process process = Process::Spawn({.arguments = {"sleep", "600"}, .defers_sigterm = true});
+  process.Signal(SIGTERM);
+  const std::string status = "/proc/" + std::to_string(process.pid()) + "/status";
+  EXPECT_FALSE(process.WaitFor(100ms));
+  EXPECT_THAT(RunToEnd({"cat", status}).output, testing::HasSubstr("ShdPnd:\t0000000000004000"));
+  process.Kill();
+}
+
 TEST(ProcessDeathTest, WhatIsOwnedGoesWhenItsOwnerIsKilled) {
   const TempFolder notes;
   const auto own_and_die = [&] {

@@ -280,7 +280,8 @@ void LocalCluster::StartCompanion(std::string_view name, std::vector<std::string
   const Launch launch{.arguments = std::move(arguments),
                       .folder = path(),
                       .output = fs::path(path()) / "logs" / fmt::format("{}.log", name.substr(1)),
-                      .owned = options_.owned};
+                      .owned = options_.owned,
+                      .defers_sigterm = name == kCheckpointer};
   SpawnWithPidFile(launch, PidFile(job_, name));
 }
 

@@ -71,9 +71,10 @@ void BecomeProgram(const Launch& launch, const Attachment& attachment, int& line
   if (char word = 0; read(line, &word, 1) != 1) return;
 
   for (int number = 1; number < NSIG; ++number) signal(number, SIG_DFL);
-  sigset_t none;
-  sigemptyset(&none);
-  sigprocmask(SIG_SETMASK, &none, nullptr);
+  sigset_t blocked;
+  sigemptyset(&blocked);
+  if (launch.defers_sigterm) sigaddset(&blocked, SIGTERM);
+  sigprocmask(SIG_SETMASK, &blocked, nullptr);
   execvpe(arguments[0], arguments, environment);
 }
 

@@ -24,6 +24,8 @@ struct Launch {
   // An owned process, and any that it starts, dies with this one, however this one ends. Any other
   // gets a session of its own, and stays.
   bool owned = true;
+  // For a program that waits for SIGTERM, and has work to do then: one that comes early is kept.
+  bool defers_sigterm = false;
 };
 
 // A handle on one process, which never reaches another that has been given the same pid.
