@@ -9,7 +9,7 @@
 
 namespace paceline {
 
-// For a command that has changed the number of shards. Nothing else that a job learns depends on it.
+// For a command that has changed the number of shards, on which nothing else in training depends.
 inline void NameTablesThatDependOnShards(const Catalog& catalog) {
   std::set<std::string> names;
   for (const auto& [id, spec] : catalog) {
