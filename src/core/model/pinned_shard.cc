@@ -9,7 +9,7 @@ void PinnedShard::Preserve(const StoredTable& table, std::span<const uint64_t> k
   } else {
     pinned = table.Pin();
   }
-  pinned->Preserve(keys, clock_);
+  pinned->Preserve(keys, clocks_.Of(table.id()));
   bytes_ += pinned->bytes();
 }
 

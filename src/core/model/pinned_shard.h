@@ -6,6 +6,7 @@
 #include <span>
 
 #include "absl/container/flat_hash_map.h"
+#include "core/model/age_clocks.h"
 #include "core/model/stored_table.h"
 
 namespace paceline {
@@ -13,9 +14,9 @@ namespace paceline {
 // A shard's weights at one moment, for reads. It holds only what has been written over since.
 class PinnedShard {
  public:
-  PinnedShard(int64_t clock, size_t tables) : clock_(clock), tables_(tables) {}
+  PinnedShard(AgeClocks clocks, size_t tables) : clocks_(std::move(clocks)), tables_(tables) {}
 
-  int64_t clock() const { return clock_; }
+  const AgeClocks& clocks() const { return clocks_; }
   // How many had ever been made.
   size_t tables() const { return tables_; }
   // Without the tables that it has inherited, which other pins may share.
@@ -37,7 +38,7 @@ class PinnedShard {
   const PinnedTable* Changed(TableId table) const;
 
  private:
-  int64_t clock_;
+  AgeClocks clocks_;
   size_t tables_;
   size_t bytes_ = 0;
   absl::flat_hash_map<TableId, std::shared_ptr<const StoredTable>> inherited_;

@@ -48,10 +48,11 @@ const StoredTable& Shard::TableFor(const PinnedShard* pin, TableId table) const 
 
 Payload Shard::Read(const Payload& query, std::optional<uint64_t> version) const {
   const PinnedShard* pin = version ? &pins_.at(*version) : nullptr;
-  const int64_t clock = pin != nullptr ? pin->clock() : clock_;
+  const AgeClocks& clocks = pin != nullptr ? pin->clocks() : clocks_;
   struct Fill {
     const TableReader* table;
     std::span<const uint64_t> keys;
+    int64_t clock;
     size_t draft;
     bool averaged;
   };
@@ -73,7 +74,7 @@ Payload Shard::Read(const Payload& query, std::optional<uint64_t> version) const
     for (Draft& answer : std::span(drafts).subspan(draft)) answer.plane = 0;
     for (std::span<const uint64_t> keys = section.keys; !keys.empty(); ++draft) {
       fills.push_back(
-          {&reader, keys.first(drafts[draft].rows), draft, section.plane == kAveragePlane});
+          {&reader, keys.first(drafts[draft].rows), clocks.Of(section.table), draft, section.plane == kAveragePlane});
       keys = keys.subspan(drafts[draft].rows);
       filled_bytes += drafts[draft].bytes();
       if (drafts[draft].bytes() < kMinSharedBytes) continue;
@@ -86,7 +87,7 @@ Payload Shard::Read(const Payload& query, std::optional<uint64_t> version) const
   Payload answer = LayOutSlice(drafts);
   ShareWork(parallel_, filled_bytes, fills.size(), [&](size_t i) {
     const auto fill = fills[i].averaged ? &TableReader::FillAverages : &TableReader::FillAnswer;
-    (fills[i].table->*fill)(fills[i].keys, clock, drafts[fills[i].draft].values.data());
+    (fills[i].table->*fill)(fills[i].keys, fills[i].clock, drafts[fills[i].draft].values.data());
   });
   return answer;
 }
@@ -109,7 +110,7 @@ std::optional<PinnedTable::Listing> Shard::PlanListing(const pb::ListQuery& quer
   if (!IsPinned(version) && !IsAsPinned(pin, asked.id())) RefuseWithout(version);
   const StoredTable& table = TableFor(&pin, asked.id());
   PinnedTable::Listing listing = {
-      .clock = pin.clock(), .keys_only = query.keys_only(), .averaged = query.averaged()};
+      .clock = pin.clocks().Of(asked.id()), .keys_only = query.keys_only(), .averaged = query.averaged()};
   // Another replica may have begun it, and decided otherwise than this one would.
   const bool is_begun = query.from().position() != 0 &&
                         &asked == &query.tables(static_cast<int>(query.from().table()));
@@ -137,7 +138,8 @@ std::optional<PinnedTable::Listing> Shard::PlanListing(const pb::ListQuery& quer
 ListedRows Shard::List(const pb::ListQuery& query, uint64_t version) const {
   const PinnedShard& pin = PinOrRemains(version);
   ListedRows listed;
-  listed.page.set_clock(pin.clock());
+  listed.page.set_clock(pin.clocks().common);
+  listed.page.mutable_extra_clocks()->insert(pin.clocks().extra.begin(), pin.clocks().extra.end());
   Drafts drafts;
   size_t bytes = 0;
   uint32_t position = query.from().position();

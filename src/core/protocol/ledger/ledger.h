@@ -64,6 +64,7 @@ struct RoundEffect {
   std::optional<RoundScale> scale;   // Set if the round holds steps, or moves the clock.
   std::map<TableId, Clock> evicted;  // Rows go that were last pushed to before this clock.
   std::optional<Clock> cleared;      // Every table goes, and rows age from this clock on.
+  ExtraClocks restored_extra_clocks;  // Of the tables that then come.
   std::optional<TableId> dropped;
   std::optional<pb::TableSpec> altered;
   bool resets_state = false;   // Of that table's optimizer.
@@ -189,6 +190,7 @@ class Ledger {
 
   // In ageing.cc.
   void CountTraining(const pb::Manifest& manifest, bool skips_scaled);
+  void CountCommonClocks(const std::set<Clock>& trained, uint32_t most_uncounted);
   void CountNewClocks(const std::set<Clock>& trained);
   void ForgetUncounted(uint32_t steps);
   void CountTrainingAsBefore(const std::set<Clock>& trained);
@@ -293,6 +295,8 @@ class Ledger {
   absl::flat_hash_map<std::pair<Peer, uint64_t>, int> outcomes_;
   absl::flat_hash_map<Peer, uint64_t> last_overwrites_;  // Their sequence numbers, by session.
 };
+
+ExtraClocks ExtraClocksOf(const pb::LedgerState& state);
 
 // Unlike Ledger::trained, it counts weightless steps.
 bool HoldsAnyStep(const pb::LedgerState& state);

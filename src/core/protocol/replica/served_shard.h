@@ -51,11 +51,12 @@ class ServedShard {
     Version version = 0;
     uint64_t digest = 0;
     size_t rows = 0;
-    size_t bytes = 0;       // With the new rows of the pieces that are held.
+    size_t bytes = 0;       // With the ledger, and the new rows of the pieces that are held.
     size_t held_bytes = 0;  // Of those pieces.
     size_t pinned_bytes = 0;
     uint64_t evicted_rows = 0;
     uint64_t row_work = 0;  // Of all rounds that this process has applied. See Shard::row_work.
+    size_t record_bytes = 0;  // Of `bytes`: the ledger and its archive.
 
     size_t image_bytes() const { return bytes + held_bytes; }
   };
@@ -160,6 +161,8 @@ class ServedShard {
   std::function<void(size_t)> before_round_;
   Summary summary_;
   size_t queued_bytes_ = 0;
+  size_t ledger_bytes_ = 0;      // As last measured,
+  size_t unmeasured_bytes_ = 0;  // and the manifests' since.
   uint64_t reads_ = 0;
   bool released_ = false;
   bool stands_still_ = false;
