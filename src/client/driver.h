@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "core/base/interrupt.h"
 #include "core/model/read_plan.h"
 #include "core/protocol/client/session.h"
 #include "paceline/paceline.h"
@@ -25,10 +26,6 @@ struct Load;
 // The end of a call's timeout, shared by all of the call's waits.
 using Deadline = std::optional<Time>;
 Deadline DeadlineAfter(Timeout timeout);
-
-// Runs this thread's interrupt check, which every wait must do this often.
-bool IsInterrupted();
-constexpr Duration kInterruptPeriod = 100ms;
 
 // Runs a Session on the real network and clock, and lets callers block on it. It has two threads:
 // one for the coordinators and the tick, and one for the replicas. Every function is thread-safe.

@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "client/c_api/handles.h"
-#include "client/per_thread.h"
+#include "core/base/per_thread.h"
 
 namespace pl = paceline;
 using pl::c_api::Guard;

@@ -1,6 +1,6 @@
 #include "client/c_api/handles.h"
 
-#include "client/per_thread.h"
+#include "core/base/per_thread.h"
 
 namespace paceline::c_api {
 namespace {
