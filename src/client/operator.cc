@@ -105,6 +105,11 @@ std::map<std::string, pb::Status> Operator::Survey(const std::vector<pb::Node>& 
   return statuses;
 }
 
+std::string Operator::RefusalBy(const pb::Node& node) const {
+  const std::optional<Failure> failure = driver_->network().LastFailure(PeerOfNode(node.name()));
+  return failure && failure->refused ? failure->reason : "";
+}
+
 Message Operator::FetchPiece(const pb::Node& replica, const pb::ImageRequest& request,
                              Timeout timeout, Payload query) {
   const Peer peer = PeerOfNode(replica.name());

@@ -39,6 +39,8 @@ class Operator {
   // shaking hands with it use none of the patience.
   std::map<std::string, pb::Status> Survey(const std::vector<pb::Node>& nodes, Duration patience,
                                            const pb::StatusRequest& question = {});
+  // Why a node that was asked will not talk, as when it runs another release. Empty if it would.
+  std::string RefusalBy(const pb::Node& node) const;
 
   // Asks one replica for a piece of an image, again after a loss. The reply holds an `image_piece`.
   Message FetchPiece(const pb::Node& replica, const pb::ImageRequest& request, Timeout timeout,

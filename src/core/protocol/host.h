@@ -32,6 +32,8 @@ class Host {
   virtual Progress ProgressWith(Peer /*peer*/) const { return {}; }
   // For how long this process has waited for a core, in all. Only nodes know.
   virtual Duration TimeStalled() const { return {}; }
+  // When the first of this node's certificates expires, in Unix seconds. 0 without any.
+  virtual int64_t CertificatesEnd() const { return 0; }
   virtual void Log(std::string_view text) = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <mutex>
 #include <utility>
 
@@ -24,7 +25,10 @@ class NetworkHost : public Interface {
   void Disconnect(Peer peer) override { network_.Disconnect(peer); }
   size_t Backlog(Peer to) const override { return network_.Backlog(to); }
   Progress ProgressWith(Peer peer) const override { return network_.ProgressWith(peer); }
+  int64_t CertificatesEnd() const override { return certificates_end_; }
   void Log(std::string_view text) override { spdlog::info("{}", text); }
+
+  void SetCertificatesEnd(int64_t end) { certificates_end_ = end; }
 
   // Its owner must Stop it before destroying what the handlers use.
   Network& network() { return network_; }
@@ -32,6 +36,7 @@ class NetworkHost : public Interface {
 
  private:
   Network network_;
+  std::atomic<int64_t> certificates_end_ = 0;
 };
 
 // A message holds the mutex for less time than a thread takes to sleep and wake.

@@ -40,6 +40,7 @@ struct Client {
   bool refused = false;
   std::optional<Time> heard_directly;
   Peer via = 0;  // The standby that passes its messages on, while it hears none from here.
+  Time unrelayed;  // When it last had none.
   Time viewed;
   Version bundled_version = 0;  // Of its last view, if that went to its aggregator.
   Clock viewed_horizon = 0;
