@@ -53,7 +53,7 @@ class LocalCopy : public std::enable_shared_from_this<LocalCopy> {
     mutable WriterFirstMutex mutex;
     Shard shard;
     std::set<TableId> tables;
-    int64_t clock = 0;
+    AgeClocks clocks;
   };
 
   bool averaged_;

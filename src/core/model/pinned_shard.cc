@@ -2,6 +2,9 @@
 
 namespace paceline {
 
+PinnedShard::PinnedShard(AgeClocks clocks, size_t tables)
+    : clocks_(std::move(clocks)), tables_(tables) {}
+
 void PinnedShard::Preserve(const StoredTable& table, std::span<const uint64_t> keys) {
   std::unique_ptr<PinnedTable>& pinned = changed_[table.id()];
   if (pinned) {

@@ -14,7 +14,7 @@ namespace paceline {
 // A shard's weights at one moment, for reads. It holds only what has been written over since.
 class PinnedShard {
  public:
-  PinnedShard(AgeClocks clocks, size_t tables) : clocks_(std::move(clocks)), tables_(tables) {}
+  PinnedShard(AgeClocks clocks, size_t tables);
 
   const AgeClocks& clocks() const { return clocks_; }
   // How many had ever been made.

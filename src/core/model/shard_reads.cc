@@ -73,8 +73,8 @@ Payload Shard::Read(const Payload& query, std::optional<uint64_t> version) const
     reader.PlanAnswer(section, drafts);
     for (Draft& answer : std::span(drafts).subspan(draft)) answer.plane = 0;
     for (std::span<const uint64_t> keys = section.keys; !keys.empty(); ++draft) {
-      fills.push_back(
-          {&reader, keys.first(drafts[draft].rows), clocks.Of(section.table), draft, section.plane == kAveragePlane});
+      fills.push_back({&reader, keys.first(drafts[draft].rows), clocks.Of(section.table), draft,
+                       section.plane == kAveragePlane});
       keys = keys.subspan(drafts[draft].rows);
       filled_bytes += drafts[draft].bytes();
       if (drafts[draft].bytes() < kMinSharedBytes) continue;
@@ -109,8 +109,9 @@ std::optional<PinnedTable::Listing> Shard::PlanListing(const pb::ListQuery& quer
   const PinnedShard& pin = PinOrRemains(version);
   if (!IsPinned(version) && !IsAsPinned(pin, asked.id())) RefuseWithout(version);
   const StoredTable& table = TableFor(&pin, asked.id());
-  PinnedTable::Listing listing = {
-      .clock = pin.clocks().Of(asked.id()), .keys_only = query.keys_only(), .averaged = query.averaged()};
+  PinnedTable::Listing listing = {.clock = pin.clocks().Of(asked.id()),
+                                  .keys_only = query.keys_only(),
+                                  .averaged = query.averaged()};
   // Another replica may have begun it, and decided otherwise than this one would.
   const bool is_begun = query.from().position() != 0 &&
                         &asked == &query.tables(static_cast<int>(query.from().table()));

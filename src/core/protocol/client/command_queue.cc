@@ -66,7 +66,7 @@ uint64_t CommandQueue::Submit(pb::Command command, std::vector<Payload> upload,
   command.set_session(job_.session);
   command.set_sequence(++last_sequence_);
   Pending pending{last_sequence_, std::move(command), std::move(upload), job_.ledger.version()};
-  if (is_write && HasSupersededWrite()) {
+  if (is_write && Withdrawing()) {
     later_writes_.push_back(std::move(pending));
   } else {
     Start(std::move(pending));
@@ -140,18 +140,13 @@ void CommandQueue::Supersede() {
   Pending& write = pending_.at(id);
   write.unwanted = true;
   if (!write.command.has_upload() && write.command.refusal().empty()) return;
-  write.withdrawn = true;
   write.command.set_refusal("its sender withdrew it");
   write.command.clear_has_upload();
   stager_.Remove({job_.session, id});
 }
 
-bool CommandQueue::Withdrawing() const {
-  return std::ranges::any_of(pending_, [](const auto& entry) { return entry.second.withdrawn; });
-}
-
 bool CommandQueue::HasStrayWrite() const {
-  return (abandoned_ && pending_.contains(abandoned_->id)) || HasSupersededWrite();
+  return (abandoned_ && pending_.contains(abandoned_->id)) || Withdrawing();
 }
 
 const pb::Command::Stop* CommandQueue::PendingStop() const {
@@ -162,7 +157,7 @@ const pb::Command::Stop* CommandQueue::PendingStop() const {
   return latest;
 }
 
-bool CommandQueue::HasSupersededWrite() const {
+bool CommandQueue::Withdrawing() const {
   return std::ranges::any_of(pending_, [](const auto& entry) {
     return entry.second.unwanted && IsWrite(entry.second.command);
   });
@@ -200,7 +195,7 @@ bool CommandQueue::OnOutcome(const pb::Outcome& outcome) {
     outcomes_[pending.id] = outcome;
     return false;
   }
-  if (HasSupersededWrite()) return false;
+  if (Withdrawing()) return false;
   for (Pending& write : std::exchange(later_writes_, {})) Start(std::move(write));
   return true;
 }

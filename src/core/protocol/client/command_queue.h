@@ -40,7 +40,7 @@ class CommandQueue {
   bool Abandon(uint64_t id, uint64_t fingerprint, Time now);
   // The caller has gone on to something else, so an abandoned write will not be repeated.
   void Supersede();
-  // Whether a superseded upload may still be applied. What follows it must wait.
+  // Whether a superseded write may still be applied. What follows it must wait.
   bool Withdrawing() const;
   // Whether a write whose caller has given up may still take effect.
   bool HasStrayWrite() const;
@@ -66,7 +66,6 @@ class CommandQueue {
     std::vector<Payload> upload;  // Until it is started.
     Version submitted_at = 0;
     bool unwanted = false;  // Nobody will take its outcome.
-    bool withdrawn = false;
     std::unique_ptr<ArchiveLookup> lookup;
   };
   struct AbandonedWrite {
@@ -77,7 +76,6 @@ class CommandQueue {
 
   bool RepeatsAbandoned(const pb::Command& command, uint64_t fingerprint, Version undone_at) const;
   bool RefuseIfTooLarge(uint64_t id, const pb::Command& command);
-  bool HasSupersededWrite() const;
   void Start(Pending pending);
 
   const JobView& job_;

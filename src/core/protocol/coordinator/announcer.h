@@ -29,6 +29,7 @@ class Announcer {
   void AnnounceWave();
   void AnswerBarriers();
   void set_waiting_for(std::string text) { waiting_for_ = std::move(text); }
+  void set_has_no_room(bool has_no_room) { has_no_room_ = has_no_room; }
 
  private:
   Message MakeView(Client& client);
@@ -54,6 +55,7 @@ class Announcer {
   std::set<Peer> at_barriers_;  // Confirmed, and waiting for word of another client.
   std::string announced_news_;
   std::string waiting_for_;
+  bool has_no_room_ = false;
 };
 
 }  // namespace paceline

@@ -21,6 +21,8 @@ class CapacityWatch {
   // may pass the limit by a sixteenth, as it is what frees a full shard. That leaves half of a
   // restore's headroom.
   uint64_t FreeBytes(const Ledger& ledger, bool for_expiry) const;
+  // Whether some shard is full, and the job's records are a real part of what fills it.
+  bool LacksRoomForRecords() const;
 
  private:
   struct Shard {

@@ -8,6 +8,7 @@
 #include "core/model/shard.h"
 #include "core/protocol/flow/round_cost.h"
 #include "core/protocol/ledger/ledger.h"
+#include "core/protocol/replica/ledger_gauge.h"
 #include "core/protocol/replica/lent_images.h"
 #include "core/protocol/replica/replica_host.h"
 #include "core/protocol/replica/round.h"
@@ -55,7 +56,7 @@ class ServedShard {
     size_t held_bytes = 0;  // Of those pieces.
     size_t pinned_bytes = 0;
     uint64_t evicted_rows = 0;
-    uint64_t row_work = 0;  // Of all rounds that this process has applied. See Shard::row_work.
+    uint64_t row_work = 0;    // Of all rounds that this process has applied. See Shard::row_work.
     size_t record_bytes = 0;  // Of `bytes`: the ledger and its archive.
 
     size_t image_bytes() const { return bytes + held_bytes; }
@@ -161,8 +162,7 @@ class ServedShard {
   std::function<void(size_t)> before_round_;
   Summary summary_;
   size_t queued_bytes_ = 0;
-  size_t ledger_bytes_ = 0;      // As last measured,
-  size_t unmeasured_bytes_ = 0;  // and the manifests' since.
+  LedgerGauge ledger_gauge_;
   uint64_t reads_ = 0;
   bool released_ = false;
   bool stands_still_ = false;

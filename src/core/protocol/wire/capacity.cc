@@ -40,4 +40,11 @@ std::string DescribeFill(uint32_t shard, uint64_t table_bytes, const pb::Capacit
                      table_bytes >> 20, LimitOf(capacity) >> 20, by_memory ? "memory" : "disk");
 }
 
+std::string NoRoomFor(std::string_view what) {
+  return fmt::format(
+      "the job has no room for {}, as its tables and its records of workers and passes fill a "
+      "shard: lower departed_kept, make a table smaller, or give the servers more memory or disk",
+      what);
+}
+
 }  // namespace paceline

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "core/protocol/wire/status.pb.h"
 
@@ -26,5 +27,7 @@ inline bool IsNearlyFull(uint64_t table_bytes, const pb::Capacity& capacity) {
 }
 // Such as "shard 3 holds 81 of the 100 MB of tables that its memory allows".
 std::string DescribeFill(uint32_t shard, uint64_t table_bytes, const pb::Capacity& capacity);
+// The refusal of something that the ledger would have to keep.
+std::string NoRoomFor(std::string_view what);
 
 }  // namespace paceline
