@@ -47,4 +47,13 @@ With `bits=8` the two models of unlike columns still end at 0.23 and 0.39, and w
 ## What it costs
 
 At width 64 a row comes down in 256 bytes and not 34 or 66, and goes up in 128 and not 66. A tower takes twice the bytes each way. Loopback, lockstep and lone workers were exact already.
+Release 0.10.0 and 8c4367b0 ran in turn on one quiet machine of 32 cores, three times each. The second has all of that round's first fixes, which were not timed apart.
+
+| `paceline bench` | 0.10.0 | 8c4367b0 |
+|---|---|---|
+| `miniature --set mode=auto --set warmup=6 --seconds 12`, goodput, % | 66.5, 65.2, 66.0 | 20.3, 18.5, 18.7 |
+| `sparse --seconds 5`, steps a second | 28.8, 25.6, 28.8 | 25.6, 25.6, 25.6 |
+| `dense --seconds 5`, steps a second | 394, 390, 393 | 403, 387, 390 |
+
+So a load that its links limit runs at under a third of its pace.
 Speed can come back only in ways that lose nothing, such as sending only what has changed.

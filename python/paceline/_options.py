@@ -113,7 +113,7 @@ class WhitenedAdagrad(Adagrad):
 
 @dataclass(frozen=True)
 class Adam(Optimizer):
-    """As torch.optim.Adam, and in a sparse table as torch.optim.SparseAdam.
+    """As torch.optim.Adam. In a sparse table it is SparseAdam, and only pushed rows move.
 
     raw is the share of the newest gradient that is mixed into the momentum for each step.
     """

@@ -19,14 +19,14 @@ std::string DescribeSettings() {
       {"min_workers", "Workers that must join before a new or restored job's first step."},
       {"window", "Steps that a worker may have pushed and not yet saved."},
       {"silent_timeout",
-       "A silent worker is declared dead after this, if others wait for it outside lockstep. Half "
-       "of it does if its process has ended, or it has just held them before."},
+       "A silent worker is declared dead after this, if others wait for it outside lockstep, or "
+       "in lockstep once its connection is lost. Half of it does if its process has ended, or it has just held them before."},
       {"idle_timeout", "The same, in lockstep or if nobody waits."},
       {"stuck_timeout",
        "How long others wait for one step of a worker that still sends heartbeats,\n    "
        "or 20 usual steps if that is longer. Outside lockstep they often go on\n    "
        "sooner."},
-      {"start_timeout", "The same, before the worker's first push."},
+      {"start_timeout", "The same, before the worker's first push, if its batch would be lost."},
       {"max_round_delay",
        "The longest that a pushed step waits to share a round. 0 runs rounds back to\n    "
        "back."},
