@@ -20,6 +20,9 @@ class DeclaredFleet {
   std::optional<uint32_t> workers() const;
   // For a step with weight outside a pass, and 0 for none. A rank must have one.
   uint32_t ForStep() const;
+  // Whether the size comes of $WORLD_SIZE with no $RANK, so that nothing says that this process is
+  // one of those workers.
+  bool MayBeInherited() const { return !given_ && !rank_ && workers() > 1; }
 
  private:
   std::optional<uint32_t> given_;

@@ -39,7 +39,7 @@ struct Client {
   bool quit = false;  // It hung up while it was heard, so it was no cut link that ended it.
   bool refused = false;
   std::optional<Time> heard_directly;
-  Peer via = 0;  // The standby that passes its messages on, while it hears none from here.
+  Peer via = 0;    // The standby that passes its messages on, while it hears none from here.
   Time unrelayed;  // When it last had none.
   Time viewed;
   Version bundled_version = 0;  // Of its last view, if that went to its aggregator.
@@ -80,6 +80,7 @@ struct Client {
   MemberId judged_as = 0;
   WorkerVerdict verdict;
   bool kept_out = false;
+  std::optional<MemberId> named_as_kept_out;  // Its last member, once an event has said so.
   std::optional<pb::Attendance::Presence> presence;
 
   // Its place in the quorum's waves.
@@ -167,6 +168,9 @@ class ClientRoster {
   // Whether that session is still there, and has yet to see `version`.
   bool HasYetToSee(Peer peer, Version version) const;
   std::optional<pb::Join> JoinOf(const Client& client) const;
+  // Whether it would join as one more worker while every trainer has hung up or is unheard. Its
+  // steps would be weighed as in their fleet, so it waits until one is back or all are given up.
+  bool AwaitsGoneTrainers(const Client& client) const;
   // Its seats and its presence, if the ledger has others.
   std::optional<pb::Arrival> ArrivalOf(const Client& client) const;
   // Whether its beat may be from long ago, and its sender gone. Its commands then wait for another.

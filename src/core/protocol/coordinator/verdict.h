@@ -25,14 +25,15 @@ struct WorkerEvidence {
   bool servers_at_fault = false;
 
   Duration silence{};
-  bool connected = true;
+  bool connected = true;  // As far as this coordinator knows.
   bool quit = false;
   bool seen_sending = false;  // Others have just had its bytes.
 
   std::optional<Duration> waited;  // By the others, if they wait for it.
   Duration time_on_task{};
   Duration own_cycle{};
-  bool has_lapsed = false;  // Of late, in an earlier step.
+  bool has_lapsed = false;      // Of late, in an earlier step.
+  bool holds_newcomer = false;  // See ClientRoster::AwaitsGoneTrainers.
   uint32_t lost_retries = 0;
   bool others_go_on = false;  // Those who have pushed the lowest clock, though it has paused.
   bool others_close = false;  // They only want their last steps saved, after a stop.
@@ -41,8 +42,9 @@ struct WorkerEvidence {
 };
 
 struct WorkerVerdict {
-  std::string death;    // Why the next round should declare it dead.
-  bool lapses = false;  // It has stalled for long enough to die of it, had it lapsed before.
+  std::string death;        // Why the next round should declare it dead.
+  bool lapses = false;      // It has stalled for long enough to die of it, had it lapsed before.
+  bool is_excused = false;  // That death is no strike against it.
   bool parks = false;
   uint64_t slow_items = 0;  // Those of a step that took too long.
   uint32_t retry = 0;       // Which retry of a batch that death ends, if any.

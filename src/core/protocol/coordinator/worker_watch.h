@@ -9,6 +9,7 @@
 #include "core/protocol/coordinator/client_roster.h"
 #include "core/protocol/coordinator/companies.h"
 #include "core/protocol/coordinator/complaints.h"
+#include "core/protocol/coordinator/event_log.h"
 #include "core/protocol/coordinator/fleet_gauge.h"
 #include "core/protocol/coordinator/usher.h"
 
@@ -23,6 +24,8 @@ class WorkerWatch {
   // Writes each worker's verdict into the roster. While the servers are at fault, nobody counts as
   // stuck.
   void Review(bool servers_at_fault);
+  // Names each worker whose join has been turned down since the last call.
+  void NoteKeptOut(EventLog& event_log);
 
   float median_step_seconds() const { return fleet_.median_step_seconds(); }
   float pace_seconds() const { return fleet_.pace_seconds(); }
@@ -83,6 +86,7 @@ class WorkerWatch {
   Duration round_trip_{};
   bool servers_at_fault_ = false;
   bool pushers_close_at_stop_ = false;
+  bool newcomer_waits_ = false;
   bool needs_recount_ = false;
   std::string waiting_for_;
 };
