@@ -86,6 +86,9 @@ class Driver final : private NetworkHost<> {
   Replies Ask(std::string_view what, const std::vector<pb::Node>& nodes, const Message& request,
               Deadline deadline, const std::function<bool(const Replies&)>& enough);
   void Tell(const pb::Node& node, Message message);
+  std::optional<Failure> LastFailure(const pb::Node& node) const {
+    return network().LastFailure(PeerOfNode(node.name()));
+  }
   bool Unreachable(const pb::Node& node) const;
   Time DueSince(const pb::Node& node) const { return network().DueSince(PeerOfNode(node.name())); }
 

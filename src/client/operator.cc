@@ -106,7 +106,7 @@ std::map<std::string, pb::Status> Operator::Survey(const std::vector<pb::Node>& 
 }
 
 std::string Operator::RefusalBy(const pb::Node& node) const {
-  const std::optional<Failure> failure = driver_->network().LastFailure(PeerOfNode(node.name()));
+  const std::optional<Failure> failure = driver_->LastFailure(node);
   return failure && failure->refused ? failure->reason : "";
 }
 
