@@ -23,6 +23,19 @@ all, so only a named run goes on. That test also found that a cycle which ends e
 
 A script that makes the same scheduler anew for each pass says so by doing it, and that kind then always begins at 0.
 
+## Data that lasts for days
+
+A place for each loop was not enough, since a `FilePass` or a queue has more on each day, and other loops come between. So the end of a loop also records its count,
+and its position then. A new loop starts from the furthest position and that count. One that lasts has no place of its own.
+
+| option for a loop that lasts | result |
+|---|---|
+| Move it to the furthest position as it begins | A restart passes through it with nothing new, and would then come to its unfinished epochs at another position than at first, and be refused |
+| **Move it to its own last end, and to the furthest only if it has new steps** | A restart comes to each later loop where it did before |
+
+If a restart does find new files, a later pass is behind its place. It is then treated as one that lasts. The steps of an unfinished loop still count only
+once the launch has come to it.
+
 ## `drop_last`
 
 A run whose schedule 0.10.0 has begun keeps the old count, since its later loops have recorded where they began.
@@ -50,7 +63,7 @@ Comparing its code and closure would refuse a renamed variable or another Python
 fifth apart, and launches compare a checksum. Release 0.9.0 called it in the middle of a run, and refused a batch that grows by design. Now both
 launches call it at the same place in the script. An independent test showed that calling it spoils a function with a memory, and that one which reads
 `state` was taken for another in a restart. So only a function of plain numbers and `math` is called. A milestone that moves
-between two sampled positions is not noticed.
+between two sampled positions is not noticed. [Later](what-a-script-does-not-say.md#a-function-of-a-scheduler), functions that read other objects were added.
 
 ## The upgrade from `schedule=`
 

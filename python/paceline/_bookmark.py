@@ -23,6 +23,7 @@ class Bookmark:
         self.is_used = False  # The script has read or pushed a cursor.
         self._cursor: bytes | None = None  # The latest of those.
         self.reads = 0
+        self.adapters_end = 0  # Of its last step, for when the adapter is gone before the worker.
         first = self._saved_position()
         self._rollback = first.rollback  # The latest that the script has been told of.
         self._asked_after = 0  # The latest whose version or cursor it has asked for.

@@ -62,7 +62,7 @@ def real(what: str, value: object) -> float:
 
 def bits(value: Bits) -> int:
     """The library takes 0 for automatic."""
-    if value not in (2, 4, 8, 16, 32, "auto"):
+    if not isinstance(value, numbers.Real | str) or value not in (2, 4, 8, 16, 32, "auto"):
         raise InvalidArgument(f'bits must be 2, 4, 8, 16, 32 or "auto", not {value!r}')
     return 0 if value == "auto" else int(value)
 
@@ -81,7 +81,7 @@ def clip_norm(value: ClipNorm) -> float:
     """The library takes 0 for none, and -1 for automatic."""
     if value is None:
         return 0
-    if value == "auto":
+    if isinstance(value, str) and value == "auto":
         return -1
     if isinstance(value, bool) or not isinstance(value, numbers.Real) or not 0 < value < math.inf:
         raise InvalidArgument(f'clip_norm must be a positive number, "auto" or None, not {value!r}')
@@ -92,11 +92,18 @@ def seconds(timeout: float | None) -> float:
     return math.inf if timeout is None else real("timeout", timeout)
 
 
+def _array(what: str, table: str, given: ArrayLike) -> NDArray[Any]:
+    try:
+        return np.asarray(given, order="C")
+    except (ValueError, TypeError, RuntimeError) as error:  # Ragged, or a tensor with a gradient.
+        raise InvalidArgument(f"the {what} of table '{table}' make no array: {error}") from error
+
+
 def keys(table: str, given: ArrayLike | None) -> NDArray[np.uint64]:
     """Copies nothing if given contiguous 64-bit integers. A negative id is the same 64 bits."""
     if given is None:
         raise InvalidArgument(f"table '{table}' is sparse, so it needs keys")
-    array = np.asarray(given)
+    array = _array("keys", table, given)
     if array.dtype.kind == "i":
         return np.asarray(array, np.int64, order="C").view(np.uint64)
     if array.dtype.kind == "u" or array.size == 0:
@@ -117,7 +124,7 @@ def keys(table: str, given: ArrayLike | None) -> NDArray[np.uint64]:
 
 def values(table: str, given: ArrayLike) -> NDArray[np.float32]:
     """Copies nothing if given contiguous, aligned float32."""
-    array = np.asarray(given, order="C")
+    array = _array("values", table, given)
     if array.dtype == _FLOAT32 and array.flags.aligned:
         return array
     if array.dtype.kind not in "fiub":

@@ -43,6 +43,7 @@ def failing_the_exit() -> Iterator[None]:
 
 def _check(connection: _native.Handle, bookmark: Bookmark) -> None:
     if not connection.inherited:
+        bookmark.ends.move(bookmark.ends.add(), bookmark.adapters_end)
         with suppress(Unavailable):
             await_rollback(connection, bookmark, EXIT_SECONDS)
         with failing_the_exit():

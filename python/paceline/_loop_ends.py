@@ -36,6 +36,9 @@ class LoopEnds:
         if self._has_asked_for_one:
             self._known, self._has_asked_for_one = rollback, False
 
+    def knows_of(self, rollback: int) -> bool:
+        return self._has_asked_for_one or rollback <= self._known
+
     def is_any_undone(self) -> bool:
         return not self._has_asked_for_one and self._history.is_any_undone(self._ends, self._known)
 

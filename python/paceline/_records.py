@@ -78,7 +78,7 @@ class Records:
         self._kept.declare(worker)
 
     def rolled_back(self, past: str) -> RolledBack:
-        self.was_rolled_back = True
+        self.was_rolled_back, self.worker._bookmark.adapters_end = True, 0
         return RolledBack(
             f"the job was rolled back past {past}. Start the script again to go on from there"
         )

@@ -257,6 +257,10 @@ bool Worker::stopped() const {
 }
 
 void Worker::clear_stop() {
+  // The script may know of a stop from elsewhere, which would then end its next phase.
+  if (!state_->With([](Membership& membership) { return membership.stops().IsAnyKnown(); })) {
+    state_->driver.Barrier(std::nullopt);
+  }
   state_->With([&](Membership& membership) {
     if (membership.stops().IsFinal()) {
       throw InvalidArgument(

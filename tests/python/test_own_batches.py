@@ -346,3 +346,80 @@ def test_a_batch_that_cannot_come_again_is_named(cluster, worker):
     train(step, *batch["keys"])
     with pytest.raises(paceline.StepDropped, match="iterator"):
         next(loop)
+
+
+def through(stream):
+    yield from stream
+
+
+def from_queue(queue):
+    while queue:
+        yield queue.popleft()
+
+
+def leave_early(worker, batches, way):
+    for step, key in worker.steps(batches, prefetch=ahead if way == "break" else None):
+        train(step, key)
+        if key == 2 and way == "break":
+            break
+        if key == 2:
+            worker.stop_job("early")
+    worker.clear_stop()
+
+
+@pytest.mark.parametrize("way", ["break", "stop"])
+@pytest.mark.parametrize(
+    ("make", "wrap"),
+    [
+        (lambda: iter(range(6)), lambda it: (key for key in it)),
+        (lambda: iter(range(6)), lambda it: map(int, through(it))),
+        (lambda: Reader(6), lambda it: iter(lambda: next(it), None)),
+        (Stream, through),
+        (lambda: collections.deque(range(6)), from_queue),
+    ],
+)
+def test_a_new_generator_over_a_stream_is_told_of_a_batch_drawn_early(worker, make, wrap, way):
+    stream = make()
+    leave_early(worker, wrap(stream), way)
+    assert skip_all(worker.steps(through([7]))) == [7]
+    with pytest.raises(paceline.StepDropped, match="Make the generator once"):
+        worker.steps(wrap(stream))
+    assert skip_all(worker.steps(wrap(stream))) == [4, 5]
+
+
+@pytest.mark.parametrize("way", ["break", "stop"])
+@pytest.mark.parametrize("kind", ["list", "loader"])
+def test_a_new_generator_that_begins_again_is_not_refused(worker, tmp_path, kind, way):
+    def batches():
+        for key in data:
+            log.write(".")
+            yield key
+
+    loader = torch.utils.data.DataLoader(range(6), None, num_workers=1, persistent_workers=True)
+    data = list(range(6)) if kind == "list" else loader
+    with open(tmp_path / "log", "w") as log:
+        leave_early(worker, batches(), way)
+        assert skip_all(worker.steps(batches())) == list(range(6))
+
+
+def test_a_stream_that_only_a_left_loop_has_had_is_freed(worker):
+    alive = weakref.ref(kept := Record(None))
+    leave_early(worker, (key for key, _ in [(it, kept) for it in range(6)]), "break")
+    kept = None
+    for _ in range(2):
+        worker.steps([])
+    assert alive() is None
+
+
+def test_what_makes_no_array_or_loop_is_a_bad_argument(worker):
+    step, ragged = worker.begin(), [[1], [2, 3]]
+    calls = {
+        "keys of table 'seen'": lambda: step.read({"seen": ragged}),
+        "values of table 'seen'": lambda: step.push({"seen": ([1, 2], ragged)}),
+        "clip_norm must": lambda: step.push(clip_norm=np.ones(2)),
+        "bits must": lambda: worker.set_bits("seen", np.ones(2)),
+        "takes batches": lambda: worker.steps(5),
+    }
+    for cause, call in calls.items():
+        with pytest.raises(paceline.InvalidArgument, match=cause):
+            call()

@@ -209,16 +209,35 @@ def test_a_close_that_timed_out_tells_of_an_undone_loop_when_it_is_repeated(rig)
         rig.worker.close()
 
 
-def test_a_second_close_tells_of_an_undone_loop_if_the_first_told_of_a_drop(rig):
+def test_close_tells_of_an_undone_loop_though_it_has_a_drop_to_tell_of_too(rig):
     rig.save()
     rig.train([0])
     step = rig.worker.begin()
     rig.roll_back()
     step.push()
-    with pytest.raises(paceline.StepDropped):
+    with pytest.raises(paceline.RolledBack, match="ended or left") as raised:
         rig.worker.close()
-    with pytest.raises(paceline.RolledBack, match="ended or left"):
+    assert isinstance(raised.value.__context__, paceline.StepDropped)
+    rig.worker.close()
+
+
+@pytest.mark.parametrize("then", ["nothing", "trains it again", "comes after it"])
+def test_close_tells_of_an_earlier_pass_that_a_rollback_has_undone(rig, then):
+    def train(name, first):
+        for step, items in rig.worker.steps(paceline.Pass(name, 3, 2, drop_last=True)):
+            step.push({"seen": (items + first, [1, 1])})
+
+    rig.save("before it")
+    train("first", 0)
+    rig.save("after it")
+    rig.roll_back("after it" if then == "comes after it" else "before it")
+    train("second", 2)
+    if then == "trains it again":
+        train("first", 0)
+    is_lost = then == "nothing"
+    with pytest.raises(paceline.RolledBack, match="pass 'first'") if is_lost else nullcontext():
         rig.worker.close()
+    assert rig.counts(4) == [not is_lost] * 2 + [1, 1]
 
 
 @pytest.mark.parametrize("is_followed_by_another", [False, True])

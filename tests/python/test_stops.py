@@ -1,5 +1,6 @@
 """Which calls of stop_job() are one stop, and which stops can be cleared."""
 
+from contextlib import ExitStack
 from random import Random
 
 import pytest
@@ -106,3 +107,14 @@ def test_a_bad_name_stops_nobody(job):
             with pytest.raises(paceline.InvalidArgument, match=r"a stop.* name"):
                 worker.stop_job(name)
         assert are_stopped(worker) == [False]
+
+
+def test_a_stop_is_cleared_though_the_worker_has_yet_to_hear_of_it(job):
+    """The script hears of it first, as ranks do at a collective."""
+    with paceline.connect(job) as first, ExitStack() as stack:
+        others = [stack.enter_context(paceline.connect(job)) for _ in range(8)]
+        for phase in range(20):
+            first.stop_job(f"phase {phase}")
+            for worker in *others, first:
+                worker.clear_stop()
+            assert not any(are_stopped(*others))

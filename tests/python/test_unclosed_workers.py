@@ -6,7 +6,7 @@ import sys
 import pytest
 
 SCRIPT = """
-import sys, paceline
+import gc, sys, paceline
 job, folder, kind, ending = sys.argv[1:]
 
 def train():
@@ -37,6 +37,8 @@ def train():
 log = open(folder + "/log", "w")
 log.write("buffered")
 kept = train()
+if ending == "collected":
+    gc.collect()
 """
 
 
@@ -50,6 +52,8 @@ kept = train()
         ("torch", "kept", "before"),
         ("torch", "kept", "after"),
         ("torch", "let go", "before"),
+        ("torch", "collected", "before"),
+        ("torch", "collected", "after"),
         ("torch", "exit", "before"),
     ],
 )

@@ -5,7 +5,6 @@ control goes on with the same generator.
 Promise: docs/python.md: a loop over batches ends when all are saved
 Kind: lost data
 """
-# Open: nothing tells a new generator around the same stream from a loop over other data.
 
 import paceline
 

@@ -4,7 +4,6 @@ kept or refused. In the control, rank 0 changes both.
 Promise: docs/pytorch.md: a script that breaks a rule gets an error that says what to write
 Kind: lost data
 """
-# Open: ranks that validate their own shards change different entries too, and rank 0's must count.
 
 import threading
 from concurrent.futures import ThreadPoolExecutor

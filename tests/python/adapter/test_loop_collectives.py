@@ -1,4 +1,4 @@
-"""A collective in a loop over own batches is refused once the ranks' loops may differ."""
+"""A collective in a loop is refused once the ranks' loops may differ."""
 
 import multiprocessing
 import os
@@ -8,7 +8,8 @@ from itertools import islice
 import pytest
 import torch
 import torch.distributed as dist
-from state_support import Crash, Stateful, share_of, wrap
+from state_support import Crash, Stateful, items, share_of, until, wrap
+from torch.distributed import all_gather_object, all_reduce, barrier
 
 import paceline
 
@@ -49,6 +50,59 @@ def resuming_rank(job, rank):
         assert model.rows.weight.flatten().tolist() == [2] * 12
 
 
+def self_resuming_rank(job, rank):
+    def launch(ending, logs=True):
+        dist.barrier()
+        with suppress(Crash), paceline.connect(job) as worker:
+            model, optimizer = wrap(worker, rank=rank, workers=2)
+            batches = optimizer.steps(share_of(rank), resumes_itself=True)
+            train(model, optimizer, batches if ending == "whole" else islice(batches, 1), logs)
+            optimizer.ticket.wait()
+            if ending == "crash":
+                raise Crash
+
+    for ending in "whole", "break", "crash":
+        launch(ending)
+    with pytest.raises(ValueError, match=r"earlier launch.* Reduce after the loop"):
+        launch("whole")
+    launch("whole", logs=False)
+    launch("whole")
+
+
+def rank_with_no_batch(job, rank):
+    """Rank 1 comes once rank 0 has finished the pass, and waits for it in a collective."""
+    group = dist.new_group([0, 1])
+    with paceline.connect(job) as worker:
+        model, optimizer = wrap(worker, rank=rank, workers=2)
+        if rank:
+            with worker.paused():
+                until(lambda: dist.distributed_c10d._get_default_store().check(["called"]))
+            with pytest.raises(ValueError, match="Reduce after the loop"):
+                train(model, optimizer, optimizer.steps(items("one", 12)), logs=False)
+            dist.all_reduce(torch.ones(1), group=group)
+        else:
+            loop = optimizer.steps(items("one", 12))
+            train(model, optimizer, [next(loop)], logs=False)
+            work = dist.all_reduce(torch.ones(1), group=group, async_op=True)
+            dist.distributed_c10d._get_default_store().set("called", "")
+            with worker.paused():
+                work.wait()
+            with pytest.raises(ValueError, match="Reduce after the loop"):
+                next(loop)
+
+
+def importing_rank(job, rank):
+    """Only one rank gets a batch, so a call that was let through would never return."""
+    with paceline.connect(job) as worker:
+        model, optimizer = wrap(worker, rank=rank, workers=2)
+        for batch in optimizer.steps(items("one", 12)):
+            for call in all_reduce, lambda it: all_gather_object([0, 0], it), lambda _: barrier():
+                with pytest.raises(ValueError, match="Reduce after the loop"):
+                    call(torch.ones(1))
+            train(model, optimizer, [batch], logs=False)
+    barrier()
+
+
 def trimmed_rank(job, rank):
     with paceline.connect(job) as worker:
         model, optimizer = wrap(worker, rank=rank, workers=2)
@@ -72,7 +126,9 @@ def in_group(script, job, store, rank):
     dist.destroy_process_group()
 
 
-@pytest.mark.parametrize("script", [resuming_rank, trimmed_rank])
+@pytest.mark.parametrize(
+    "script", [resuming_rank, self_resuming_rank, rank_with_no_batch, importing_rank, trimmed_rank]
+)
 def test_collectives_that_may_not_pair_are_refused(job, tmp_path, script):
     with multiprocessing.get_context("spawn").Pool(2) as pool:
         pool.starmap(in_group, [(script, job, tmp_path / "store", rank) for rank in range(2)], 1)

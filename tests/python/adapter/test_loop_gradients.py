@@ -451,3 +451,28 @@ def test_a_clip_that_would_reach_only_a_steps_last_batch_is_refused(worker, grou
     with pytest.raises(paceline.InvalidArgument, match=r"last batch.*clip_norm.*pre_hook"):
         script()
     assert_job_has(worker.job, Model(norm=False))
+
+
+@pytest.mark.parametrize(
+    ("change", "changed", "own_gradients"),
+    [
+        (mask, {1}, True),
+        (mask, {0, 2}, True),
+        (lambda it: it.top.zero_grad(), {2}, True),
+        (lambda it: it.top.zero_grad(), {2}, False),
+    ],
+)
+def test_a_change_that_would_miss_an_earlier_batch_is_refused(
+    worker, change, changed, own_gradients
+):
+    def script():
+        for at, ids in enumerate(optimizer.steps(IDS.split(4), accumulate=3)):
+            loss_of(model, ids).backward()
+            if at in changed:
+                change(model)
+            optimizer.step()
+
+    model, optimizer = wrap(worker, norm=False, own_gradients=own_gradients)
+    with pytest.raises(paceline.InvalidArgument, match=r"changed or cleared.*pre_hook"):
+        script()
+    assert_job_has(worker.job, Model(norm=False))

@@ -123,6 +123,33 @@ def test_a_timeout_that_the_body_has_handled_makes_no_retry(worker, outage, keep
     assert rows_of(model) == [2, 2] + [0] * (ROWS - 2)
 
 
+@pytest.mark.parametrize("wrapper", [iter, enumerate])
+@pytest.mark.parametrize("leaves_by", ["break", "raise"])
+def test_a_break_with_a_timeout_in_hand_is_not_taken_for_a_retry(
+    worker, outage, leaves_by, wrapper
+):
+    def script():
+        for _ in wrapper(optimizer.steps(ONES)):
+            model([0]).backward()
+            optimizer.step()
+            fail_once(outage, "ticket_wait")
+            try:
+                optimizer.ticket.wait()
+            except paceline.Unavailable as error:
+                kept.append(error)
+                if leaves_by == "raise":
+                    raise
+            break
+
+    (model, optimizer), kept = wrap(worker), []
+    with suppress(paceline.Unavailable):
+        script()
+    refusal = pytest.raises(paceline.InvalidArgument, match="a retry or a new epoch")
+    with refusal if leaves_by == "break" else nullcontext():
+        train(model, optimizer, ONES)
+    assert in_job(worker.job) == [1] + [leaves_by == "raise"] * (ROWS - 1)
+
+
 class Program:
     """At any point it may raise, break or meet a timeout. It catches that, and asks again."""
 

@@ -1,11 +1,25 @@
 """A schedule goes on from one launch to the next, and ends where it would under DDP."""
 
 import contextlib
+import random
+import time
+from argparse import Namespace
 from functools import partial
 
+import numpy as np
 import pytest
 from loop_support import command
-from state_support import Crash, in_job, items, launch, on_ranks, roll_back, wrap
+from state_support import (
+    Crash,
+    Stateful,
+    in_job,
+    items,
+    launch,
+    on_ranks,
+    roll_back,
+    wrap,
+    write_log,
+)
 from torch.optim.lr_scheduler import LambdaLR, OneCycleLR, StepLR
 from torch.utils.data import DataLoader, DistributedSampler
 
@@ -168,3 +182,111 @@ def test_a_schedule_that_0_10_0_has_begun_goes_on_rounding_up(job):
         optimizer._rig.course.require_same("the schedule", {"Optimizer(workers=)": 2})
         positions(model, optimizer, scheduler := steady(optimizer), items("a", 4, drop_last=True))
     assert scheduler.last_epoch == 2
+
+
+class Decay:
+    def __init__(self, steps):
+        self.sizes = {"steps": [steps]}
+
+    def __call__(self, position):
+        return decay(position, self.sizes.get("steps")[0])
+
+
+@pytest.mark.parametrize(
+    "formula",
+    [
+        lambda steps: Decay(steps).__call__,
+        lambda steps: partial(lambda it, args: decay(it, args.n), args=Namespace(n=steps)),
+        lambda steps: partial(lambda it, all: decay(it, len(all)), all=DataLoader(range(steps))),
+        lambda steps: lambda it: 0.1 ** sum(it >= each for each in [1, steps]),
+        lambda steps: lambda it: np.cos(it / steps) * np.interp(it, [0, 1], [0.5, 1]),
+    ],
+)
+def test_a_function_that_reads_other_objects_is_compared_too(job, formula):
+    test_a_relaunch_whose_scheduler_has_another_function_is_refused(job, formula)
+
+
+def test_a_restart_takes_a_function_that_reads_the_state_for_the_same(job):
+    seen = []
+    for crash_in in 1, None:
+        with launch(job, run="day") as (model, optimizer):
+            state = {"factor": 1}
+            scheduler = LambdaLR(optimizer, lambda _, state=state: state["factor"])
+            for epoch in optimizer.epochs("run", 2, state):
+                crash_at = 1 if epoch == crash_in else None
+                seen += positions(model, optimizer, scheduler, items(f"{epoch}", 4), crash_at)
+                state["factor"] /= 2
+    assert seen == [0, 1, 2, 4, 5]
+
+
+@pytest.mark.parametrize("draw", [random.random, np.random.rand, time.time])
+def test_a_function_that_never_gives_the_same_is_not_compared(job, draw):
+    make = partial(LambdaLR, lr_lambda=lambda it: 1 if it < 9 else draw())
+    days(job, "a", make, crash_at=1)
+    assert days(job, "a", make) == [1, 2]
+
+
+def daily_loops(day, folder, shape):
+    """Each has two steps for each day."""
+    for kind in shape.split():
+        if kind.startswith("files"):
+            (folder / kind).mkdir(exist_ok=True)
+            if not (log := folder / kind / f"{day}.log").exists():
+                write_log(log, f"{kind} {day}\n" * 2)
+            yield paceline.FilePass(kind, folder / kind, 1), {}
+        elif kind == "source":
+            yield Stateful(range(2 * day + 2)), {"name": "clicks"}
+        else:
+            yield items(f"{kind} {day}" if kind == "pass" else kind, 6), {}
+
+
+def daily_launch(job, folder, shape, day, crash_at=None):
+    def train(loop):
+        for _ in loop:
+            if len(seen) == crash_at:
+                optimizer.ticket and optimizer.ticket.wait()
+                raise Crash
+            seen.append(scheduler.last_epoch)
+            optimizer.backward(model([0]), 1)
+            optimizer.step()
+
+    seen, (above, _, within) = [], shape.partition("|")
+    with launch(job, name="w", run="january") as (model, optimizer):
+        scheduler = steady(optimizer)
+        for batches, options in daily_loops(day, folder, above):
+            train(optimizer.steps(batches, scheduler=scheduler, **options))
+        for batches, options in daily_loops(day, folder, within):
+            for _ in optimizer.epochs(f"day {day}", 9):
+                train(optimizer.steps(batches, scheduler=scheduler, **options or {"limit": 1}))
+                if optimizer.ran_out:
+                    optimizer.stop_job()
+    return seen
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+@pytest.mark.parametrize(
+    "shape",
+    ["files pass", "pass files", "files files2", "files once", "|files", "|source", "files|files2"],
+)
+def test_data_that_lasts_for_days_counts_once(job, tmp_path, shape, crashes):
+    seen = []
+    for day in range(3):
+        for crash_at in [1, 2, None, None] if crashes else [None]:
+            seen += daily_launch(job, tmp_path, shape, day, crash_at)
+    loops = len(shape.replace("|", " ").split())
+    assert seen == list(range(8 if "once" in shape else 6 * loops))
+
+
+def test_a_restart_that_finds_more_files_goes_on_in_the_pass_after_them(job, tmp_path):
+    seen = daily_launch(job, tmp_path, "files once", 0, crash_at=3)
+    assert seen + daily_launch(job, tmp_path, "files once", 1) == [0, 1, 2, 2, 3, 5]
+
+
+def test_a_queue_that_each_days_epochs_draw_on_counts_once(job):
+    seen = []
+    for day in range(3):
+        with launch(job, run="january") as (model, optimizer):
+            scheduler = steady(optimizer)
+            for _ in optimizer.epochs(f"day {day}", 2):
+                seen += positions(model, optimizer, scheduler, range(2), resumes_itself=True)
+    assert seen == list(range(12))

@@ -1,5 +1,7 @@
 """Skipped steps count for a schedule. A loop that only scores has none, and no place in epochs."""
 
+from contextlib import nullcontext
+
 import pytest
 import torch
 from state_support import (
@@ -154,3 +156,19 @@ def test_scoring_in_eval_mode_is_refused_with_gradients_on_too(worker):
             with pytest.raises(paceline.InvalidArgument, match="over the loader itself"):
                 optimizer.skip()
             optimizer.skip(everyone=False)
+
+
+@pytest.mark.parametrize("trains", [None, 0, 5])
+def test_a_loop_that_only_scores_in_training_mode_is_refused_at_its_end(worker, trains):
+    def script():
+        for _ in optimizer.epochs("run", 1):
+            for at, batch in enumerate(optimizer.steps(items("all"))):
+                loss = model(batch)
+                if at == trains:
+                    loss.backward()
+                optimizer.step() if at == trains else optimizer.skip()
+
+    model, optimizer = wrap(worker)
+    refusal = pytest.raises(paceline.InvalidArgument, match=r"all batches.*over the loader itself")
+    with refusal if trains is None else nullcontext():
+        script()

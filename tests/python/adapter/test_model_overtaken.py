@@ -18,7 +18,8 @@ class Counter:
         self.optimizer = pt.Optimizer(sgd(self.model, lr=1), self.model, worker, **undamped)
 
     def train(self, steps):
-        for _ in self.optimizer.steps(range(steps), resumes_itself=True):
+        is_own = isinstance(steps, int)
+        for _ in self.optimizer.steps(range(steps) if is_own else steps, resumes_itself=is_own):
             self.optimizer.backward(-self.model(torch.tensor([0])).sum(), 1)
             self.optimizer.step()
 
@@ -41,6 +42,22 @@ def test_the_model_stands_at_one_version_until_a_barrier_brings_the_others_steps
     with paceline.connect(job) as other:
         Counter(other).train(1)
     worker.barrier("end", 3)  # Its loop's steps were all in by the last one.
+    assert first.model[0].weight.sum().item() == first.saved() == 5
+    first.optimizer.refresh()
+    assert first.saved() == 6
+
+
+def test_after_a_barrier_the_model_stands_at_one_version_until_it_is_refreshed(job, worker):
+    """Of a loop whose end has had all of its steps."""
+    paceline.set_mode("async", job)
+    first = Counter(worker)
+    first.train(paceline.Pass("first", 2, 1))
+    assert first.saved() == 2
+    with paceline.connect(job) as other:
+        Counter(other).train(3)
+    worker.barrier("end", 1)
+    assert first.model[0].weight.sum().item() == first.saved() == 2
+    first.optimizer.refresh()
     assert first.saved() == 5
 
 

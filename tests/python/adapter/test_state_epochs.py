@@ -104,7 +104,7 @@ def test_all_get_rank_0s_state_where_their_changes_differ(job):
             together.wait(120)
             if rank == 0:
                 until_awaited(job, "w0")
-            state.update({"both": rank, f"of {rank}": True})
+            state.update({"both": rank} | ({} if rank else {"of 0": True}))
         return state
 
     together = threading.Barrier(2)
@@ -152,6 +152,42 @@ def test_what_a_deciding_worker_has_not_done_is_refused_on_all(job, decided_by, 
     on_ranks(job, refused, resume=resume)
     assert in_job(job) == [1] * ROWS
     assert not resume or [0] in on_ranks(job, mended)
+
+
+OWN_ENTRIES = {
+    r"state\['\d'\]": lambda state, rank: state.update({str(rank): 1}),
+    r"state\['list'\]\[\d\]": lambda state, rank: state["list"].__setitem__(rank, 1),
+    r"state\['dict'\]\[\d\]": lambda state, rank: state["dict"].update({rank: 1}),
+}
+
+
+@pytest.mark.parametrize("entry", OWN_ENTRIES)
+@pytest.mark.parametrize("decided_by", ["rank 0", "any"])
+def test_an_entry_that_only_another_rank_changes_is_refused(job, decided_by, entry):
+    def script(model, optimizer, rank):
+        state = {"epoch": None, "list": [0, 0], "dict": {}}
+        epochs = optimizer.epochs("run", 1, state, decided_by=decided_by)
+        state["epoch"] = next(epochs)
+        together.wait(120)
+        OWN_ENTRIES[entry](state, rank)
+        with pytest.raises(paceline.InvalidArgument, match=f"changed {entry}.*Rank 0 decides"):
+            next(epochs)
+
+    together = threading.Barrier(2)
+    on_ranks(job, script)
+
+
+def test_ranks_that_judge_their_own_shards_get_rank_0s_state_and_are_told(job, caplog):
+    def script(model, optimizer, rank):
+        for epoch in optimizer.epochs("run", 2, state := {"best": 9, "bad": 0}):
+            together.wait(120)
+            loss = [[2, 3], [3, 1]][rank][epoch]
+            state.update({"best": loss} if loss < state["best"] else {"bad": state["bad"] + 1})
+        return state
+
+    together = threading.Barrier(2)
+    assert on_ranks(job, script) == [{"best": 2, "bad": 1}] * 2
+    assert caplog.text.count("undone this worker's change of state['best']") == 1
 
 
 def test_a_change_that_comes_after_the_commit_is_refused_too(job):

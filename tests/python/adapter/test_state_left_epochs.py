@@ -14,9 +14,11 @@ from state_support import (
     in_threads,
     items,
     launch,
+    on_ranks,
     rows_of,
     share_of,
     train,
+    until_awaited,
     wrap,
 )
 
@@ -61,6 +63,44 @@ def test_a_script_that_is_never_restarted_may_train_on(worker):
     fit(*made, "break")
     train(*made, items("more"))
     assert in_job(worker.job) == [3] * ROWS
+
+
+@pytest.mark.parametrize("leaves_by", ["break", "error"])
+def test_a_script_that_is_never_restarted_may_go_on_in_the_same_epochs(worker, leaves_by):
+    made = wrap(worker, resume=False)
+    fit(*made, leaves_by)
+    assert fit(*made) == [1, 2, 3]
+
+
+def test_epochs_that_such_a_script_has_trained_on_from_are_not_skipped_in_silence(worker):
+    made = wrap(worker, resume=False)
+    fit(*made, "error")
+    train(*made, items("more"))
+    with pytest.raises(paceline.InvalidArgument, match="has been through epochs 'run'"):
+        fit(*made)
+
+
+@pytest.mark.parametrize(("decided_by", "actor"), [("rank 0", 1), ("any", 0)])
+def test_a_rank_that_leaves_alone_is_refused_and_may_come_back(job, decided_by, actor):
+    def script(model, optimizer, rank):
+        for leaves in [True, False] if rank == actor else [False]:
+            for _ in optimizer.epochs("run", 2, state := {"verdicts": 0}, decided_by=decided_by):
+                if leaves or (rank != actor and not state["verdicts"]):
+                    together.wait(120)
+                train(model, optimizer, items(f"epoch {state['verdicts']}"))
+                state["verdicts"] += 1
+                if leaves:
+                    break
+            if leaves:
+                with pytest.raises(paceline.InvalidArgument, match=r"same epochs.*stop_job"):
+                    train(model, optimizer, items("later"))
+                until_awaited(job, f"w{rank}")
+                assert in_job(job) == [1] * ROWS
+        return state
+
+    together = threading.Barrier(2)
+    assert on_ranks(job, script) == [{"verdicts": 2}] * 2
+    assert in_job(job) == [2] * ROWS
 
 
 @pytest.mark.parametrize("where", ["in the verdict", "above its own batches"])

@@ -7,6 +7,7 @@ from collections.abc import Callable
 import paceline
 from paceline._errors import InvalidArgument
 from paceline._records import new_mark
+from paceline.torch.state.async_saves import has_peers
 from paceline.torch.state.course import Course
 from paceline.torch.state.meeting import Meeting
 
@@ -77,7 +78,18 @@ class ResumingEnds(Ends):
     def __init__(self, course: Course, place: str) -> None:
         super().__init__(course, place)
         self._ends = [f"end of {place} on rank {it}" for it in range(course.workers)]
-        self._rank = course.rank or 0
+        self._rank, self._launch = course.rank or 0, f"launch in {place} on rank {course.rank}"
+        self._is_noted = False
+
+    def is_resumed(self) -> bool:
+        """Whether an earlier launch has failed amid this loop. Only collectives need to know."""
+        self._is_noted = has_peers()
+        return self._is_noted and not self._course.is_first_launch(self._launch)
+
+    def note_orderly(self, is_orderly: bool = True) -> None:
+        if self._is_noted and is_orderly and not self._records.worker.stopped:
+            self._records.put(self._course.in_run(self._launch), None)
+        self._is_noted = False
 
     def begin(self) -> None:
         """If all have ended it in an earlier launch, only those that live can be told apart."""
@@ -89,6 +101,7 @@ class ResumingEnds(Ends):
         if self._meets() and not self._records.worker.stopped:
             self._records.put(self._ends[self._rank], True)
         super().finish()
+        self.note_orderly()
 
     def _unended_ranks(self) -> list[int]:
         ended = self._records.get_each(self._ends)

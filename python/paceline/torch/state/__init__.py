@@ -44,7 +44,8 @@ Loops and rates:
   `steps of COUNT before the schedule` †, `steps at the end of PLACE` †: The steps that earlier runs
       had taken, and those at the end of a loop with `limit=` or over a named source.
   `reach of the schedules` †, `rounds before LOOP` †: The furthest that a finished loop has moved
-      each kind of scheduler, and where a loop has found its own.
+      each kind of scheduler, and where a loop has found its own and its count.
+  `reach of COUNT` †: Its `steps`, and each kind's position, at the end of its latest loop.
   `rate RATE`: That a group was made with this rate before any `paceline lr` replaced it.
   `limit of PASS in PLACE` †: Its `limit=`, and the pass's steps at which it ends.
   `state of SOURCE on rank N`, `end of SOURCE in PLACE on rank N` †: A stateful source's
@@ -54,6 +55,7 @@ Loops and rates:
   `ranks of SOURCE`, `worker of SOURCE on rank N`, `ranks with sources` †, `worker with the sources
       of rank N` †: The number of ranks and their workers' names, which a restart must keep.
   `end of PLACE on rank N` †: That the rank has ended a loop over a source that resumes itself.
+  `launch in PLACE on rank N` †: As `launch of OWNER`, until such a loop has ended in order.
   `end of batches with no name` †: A random number, drawn whenever the ranks end such a loop.
   `last step before release 0.10.0`: Its version, in a job that has edits of release 0.7.0.
 

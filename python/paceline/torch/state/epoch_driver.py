@@ -88,7 +88,7 @@ class EpochDriver:
             if not run.name:
                 upgrade.refuse_old_epochs(self._records, terms.name)
             run.require_same(name, state.rates.settings())
-        elif not callable(left.end):  # As a restart does, from the epoch's top.
+        elif left.may_return:  # As a restart does, from the epoch's top.
             order.close_loop()
             self._reads.refresh()
             trail.open, trail.used = None, set(left.used)
@@ -112,11 +112,9 @@ class EpochDriver:
     def _verdict(self, epochs: Epochs, is_break: bool) -> Verdict:
         self.staged.require_no_other_change()
         entries = epochs.state.saved()
-        acts = Acts(
-            epochs.state.has_changed(entries),
-            self.staged.names,
-            "stop" if epochs.is_stopped else "break" if is_break else "",
-        )
+        end: Any = "stop" if epochs.is_stopped else "break" if is_break else ""
+        first_changes = [] if epochs.epoch else epochs.state.changes(entries)
+        acts = Acts(epochs.state.has_changed(entries), self.staged.names, end, first_changes)
         return Verdict(acts, entries, self.staged.changes)
 
     def _leave(
@@ -148,7 +146,8 @@ class EpochDriver:
             verdict is not None or self._trail.open is not None
         ):  # Else it may hold a refused change.
             self._reads.watch()
-        self._trail.left = Left(epochs.name, end, used)
+        may_return = not callable(end) or (self._trail.can_restart and not epochs.is_stopped)
+        self._trail.left = Left(epochs.name, end, used, may_return)
         self._left = epochs if is_in_script else None
 
     def settle(self, is_leaving: bool, timeout: float | None) -> None:

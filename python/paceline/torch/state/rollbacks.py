@@ -32,12 +32,12 @@ class Rollbacks:
         self._is_in_job: Callable[[], bool] = lambda: True
         self._trained_below = 0
         self._last_pass: tuple[str, int] | None = None  # With the items that were saved at its end.
-        self.last_push: int | None = None  # Its clock, until its loop's steps are noted.
+        self._last_push: int | None = None  # Its clock, until its loop's steps are noted.
         # A stateful source whose loop has not ended, and whether the job knows that it has begun.
         self.open_source: tuple[str, Callable[[], bool]] | None = None
         self.open_limit: str | None = None  # The record of where the loop under way ends.
         _unsaved.watch(self)
-        self.worker._require_not_undone = partial(self.settle, True)
+        self.worker._adapters_check = partial(self.settle, True)
 
     def note_finished(self, what: str, is_in_job: Callable[[], bool]) -> None:
         self._last, self._is_in_job = what, is_in_job
@@ -47,13 +47,19 @@ class Rollbacks:
 
     def note_pass(self, name: str) -> None:
         """Before note_steps. Its last steps may have been other workers', or all of them."""
-        self._last_pass = name, self._saved_of(name)
+        self._last_pass = name, self.worker._saved_of(name, self._records.timeout)
+
+    def note_push(self, clock: int | None) -> None:
+        """None once a loop has said that its steps are undone."""
+        self._last_push = clock
+        self.worker._bookmark.adapters_end = 0 if clock is None else clock + 1
 
     def note_steps(self) -> None:
         """Of a loop that is over. They stand for it, since its batches may have no name."""
         trained_below = self.worker._bookmark.position().trained_below
         self.require_none("the end of this script's last loop")
-        self._trained_below, self.last_push, self.open_limit = trained_below, None, None
+        self._trained_below = self.worker._bookmark.adapters_end = trained_below
+        self._last_push = self.open_limit = None
 
     def follow(self) -> None:
         """Raises RolledBack, now and from now on, if a rollback has gone too far."""
@@ -64,7 +70,7 @@ class Rollbacks:
             raise self._records.rolled_back("the end of this script's last loop")
         if self._last_pass is not None:
             name, saved = self._last_pass
-            if self._saved_of(name) < saved:
+            if self.worker._saved_of(name, self._records.timeout) < saved:
                 raise self._records.rolled_back(f"the end of pass {name!r}")
         if not self._is_in_job():
             raise self._records.rolled_back(self._last)
@@ -77,8 +83,8 @@ class Rollbacks:
     def settle(self, is_leaving: bool, timeout: float | None) -> None:
         """A script must not end well if its last steps are undone, and it has not been told."""
         if is_leaving and not self._records.was_rolled_back:
-            if self.last_push is not None:  # Its loop was left early.
-                self._trained_below = self.last_push + 1
+            if self._last_push is not None:  # Its loop was left early.
+                self._trained_below = self._last_push + 1
             with self._records.within(timeout):
                 self.follow()
 
@@ -87,10 +93,3 @@ class Rollbacks:
         if self.worker.rolled_back_at > self._records.since:
             self.note_finished(place, lambda: False)
             raise self._records.rolled_back(place)
-
-    def _saved_of(self, name: str) -> int:
-        worker, timeout = self.worker, self._records.timeout
-        if not worker._has_left:
-            return worker._pass_count(name, timeout).saved
-        with paceline.connect(worker.job, timeout=timeout) as other:
-            return other._pass_count(name, timeout).saved

@@ -77,7 +77,7 @@ class Run:
         while not self._is_in_turn():
             records.change([_TURN, own, *_LISTS], self._taking_turn)
             records.change([self._list], self._joining, [_TURN, own])
-        if not (self.resume or self._is_first_launch(f"launch of {self._owner}")):
+        if not (self.resume or self.is_first_launch(f"launch of {self._owner}")):
             raise self._refusal_of_second_launch()
 
     def leave(self) -> None:
@@ -179,7 +179,7 @@ class Run:
     # Launches.
 
     def require_no_earlier_batches(self) -> None:
-        if self.resume and not self._is_first_launch(f"own batches of {self._owner}", alone=True):
+        if self.resume and not self.is_first_launch(f"own batches of {self._owner}", alone=True):
             raise InvalidArgument(
                 f"an earlier launch of {self._owner} has trained batches with no name, and the job "
                 "cannot tell which. To survive restarts, loop over a Pass, a stateful source with "
@@ -188,7 +188,7 @@ class Run:
                 "give a new name as Optimizer(..., run=). Several workers need rank= or names"
             )
 
-    def _is_first_launch(self, record: str, alone: bool = False) -> bool:
+    def is_first_launch(self, record: str, alone: bool = False) -> bool:
         """False if another worker has come to that record, and the job has trained since.
 
         If this one must be `alone`, it is False also while the other is connected.

@@ -17,6 +17,7 @@ class Left(NamedTuple):
     name: str
     end: Callable[[], None] | Error  # What ends them in the job, or why only they may follow.
     used: frozenset[str]  # The trail's, as that epoch began.
+    may_return: bool
 
 
 @dataclass

@@ -1,5 +1,6 @@
 """What the workers have done in a verdict. Only one counts, so they are compared first."""
 
+from collections.abc import Sequence
 from typing import Any, Literal, NamedTuple
 
 from paceline._conditions import Atom
@@ -12,11 +13,15 @@ class Acts(NamedTuple):
     has_changed: bool  # The state, rates, schedulers or freezing.
     edits: list[str]
     end: Literal["", "break", "stop"]
+    # What a first verdict has changed. In a later one, ranks with shards of their own may differ.
+    first_changes: Sequence[str] = ()
 
     def lost_to(self, deciding: "Acts") -> str:
         """What the job would lack of these, if it took the others."""
         if self.has_changed and not deciding.has_changed:
             return "changed `state`, a rate or a scheduler"
+        if others := [it for it in self.first_changes if it not in deciding.first_changes]:
+            return f"changed {others[0]}"
         if edits := [it for it in self.edits if it not in deciding.edits]:
             return f"made editing({edits[0]!r})"
         return "left the epochs" if self.end == "break" and not deciding.end else ""

@@ -123,7 +123,7 @@ def inputs_in(value: Any) -> list[Any]:
         # TorchRec's KeyedJaggedTensor caches what it is asked, and the model may yet change it.
         ends, ids = copy.copy(value).offset_per_key(), value.values()
         return inputs_in([ids[start:end] for start, end in pairwise(ends)])
-    if hasattr(value, "__dataclass_fields__"):
+    if hasattr(type(value), "__dataclass_fields__"):
         return inputs_in([getattr(value, name, None) for name in value.__dataclass_fields__])
     if (arrow := sys.modules.get("pyarrow")) and isinstance(value, arrow.Table):
         numbers = (getattr(it, "value_type", it) for it in value.schema.types)

@@ -33,7 +33,8 @@ class Stops {
   // Whether it has taken no step since its latest stop, cleared or not.
   bool has_stopped_since_push() const { return Count() > cleared_at_push_; }
 
-  // These two include a stop of its own that has timed out, and has yet to take effect.
+  // These three include a stop of its own that has timed out, and has yet to take effect.
+  bool IsAnyKnown() const { return stopped() || commands_.PendingStop() != nullptr; }
   bool IsFinal() const {
     const pb::Command::Stop* own = commands_.PendingStop();
     return Reaches(job_.ledger.finally_stopped_member()) || (own != nullptr && own->name().empty());
