@@ -204,6 +204,13 @@ TEST_F(Cuts, FromEveryPrimaryAWorkerCouldHaveMoveNone) {
   EXPECT_EQ(deaths(), 1);
 }
 
+TEST_F(Cuts, AreNotReportedForAWorkerThatMissesItsViewsForAMoment) {
+  Start(4);
+  job_->network().CutLink(worker(0), job_->ActiveCoordinator());
+  RunFor(1500ms);
+  EXPECT_THAT(Warnings(), IsEmpty());
+}
+
 TEST_F(Cuts, BetweenOneWorkerAndTheCoordinatorAreNamedAndMoveNothing) {
   Start(4);
   job_->network().CutLink(worker(0), job_->ActiveCoordinator());

@@ -37,6 +37,7 @@ Client* ClientRoster::OnBeat(Sender from, pb::ClientBeat beat, Peer via) {
   }
   Client& client = FindOrAdd(from.peer);
   if (via == 0) client.heard_directly = host_.Now();
+  if (client.via == 0) client.unrelayed = host_.Now();
   if (via != 0 || !beat.hears_no_coordinator()) client.via = via;
   if (beat.sequence() <= client.beat.sequence()) return nullptr;
   if (client.beat.sequence() == 0 || !IsPresent(client)) client.met_at = ledger_.version();

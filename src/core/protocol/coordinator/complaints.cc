@@ -52,7 +52,8 @@ void Complaints::Review(ClientRoster& clients, bool servers_at_fault) {
       continue;
     }
     workers.push_back(client.get());
-    if (client->via != 0) ++relayed_;
+    // One that is short of cores, or whose view is late, calls the standbys for a moment too.
+    if (client->via != 0 && client->heard - client->unrelayed > timing::kLongestStall) ++relayed_;
     if (complains) ++complainers_;
     // One that is out of items may be parked, and would still take over those of a cut worker.
     const bool would_work = clients.WorkerOf(*client) != nullptr ||

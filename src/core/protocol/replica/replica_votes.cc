@@ -236,6 +236,8 @@ pb::ReplicaBeat Replica::Report() const {
   totals.set_logged_bytes(archive_.logged_bytes());
   totals.set_disk_seconds(ToSeconds(archive_.busy_time()));
   totals.set_link_seconds(ToSeconds(link_time_));
+  totals.set_stalled_seconds(ToSeconds(host_.TimeStalled()));
+  totals.set_certificates_end(host_.CertificatesEnd());
   totals.set_reads(served_.reads());
   return beat;
 }
