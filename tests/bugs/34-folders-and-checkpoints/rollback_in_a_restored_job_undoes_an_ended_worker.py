@@ -1,12 +1,11 @@
 """Monday's worker trains its own batches and closes. The job is rebuilt from Monday night's
-checkpoint, and Tuesday's worker runs. A rollback to Sunday's is not refused, and names nobody. With
---control the job is not rebuilt. With --forward there is one job, which goes back, forward and
-back.
+checkpoint, and Tuesday's worker runs. A rollback to Sunday's must be refused. With --control the
+job is not rebuilt. With --forward there is one job, which goes back, forward and back.
 
 Promise: docs/checkpoints.md, that such a rollback needs --undo-ended.
 """
 
-# Open: own batches are known by versions, which a new job does not share.
+# Variants: --forward
 
 import contextlib
 import sys

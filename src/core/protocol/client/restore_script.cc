@@ -10,6 +10,7 @@
 
 #include "core/protocol/client/command_queue.h"
 #include "core/protocol/ledger/pass_queue.h"
+#include "core/protocol/ledger/restored_versions.h"
 #include "core/protocol/ledger/settings.h"
 
 namespace paceline {
@@ -272,6 +273,11 @@ void RestoreScript::SendTheRest(const pb::Outcome& begun, const Sink& sink) cons
   }
   sink.settle();
 
+  std::set<std::string> named(begun.names().begin(), begun.names().end());
+  for (const pb::WorkerRecord& worker : first_.restore().begin().workers())
+    named.insert(worker.name());
+  if (auto batches = BatchesOf(source_.ledger, named))
+    *command.mutable_restore()->mutable_batches() = *std::move(batches);
   command.mutable_restore()->set_finish(true);
   sink.send(std::move(command), {});
   sink.settle();

@@ -58,10 +58,20 @@ Clock HighestTrainedClock(const pb::LedgerState& saved) {
   return saved.rules() == kFirstRules ? saved.highest_clock() : saved.highest_trained_clock();
 }
 
+// A checkpoint may be of a history that has parted from the job's, as that of a copy's original.
+Version KeptThrough(const pb::LedgerState& state, const pb::Command::Restore& restore) {
+  const pb::LedgerState& saved = restore.begin();
+  const Version shared = std::min(restore.keeps_through(), state.version());
+  if (!DifferAt(shared, state.terms(), saved.terms())) return shared;
+  return std::min(shared, PartingOf(TipOf(state), TipOf(saved)).value_or(1) - 1);
+}
+
 // A pass takes undone items back, but a worker's own batches have gone with it. One that ends in
 // an outage cannot say so, and then looks like one that was killed or cut off.
 std::vector<std::string> EndedWorkers(const pb::LedgerState& state,
-                                      const pb::Command::Restore& restore, Version keeps_through) {
+                                      const pb::Command::Restore& restore) {
+  const Version keeps_through =
+      std::max(KeptThrough(state, restore), RestoredBatchesKeptBy(restore.begin(), state));
   std::vector<std::string> names;
   for (const pb::WorkerRecord& worker : state.workers()) {
     const bool is_unheard = std::ranges::count(restore.unheard(), worker.member()) > 0;
@@ -74,18 +84,17 @@ std::vector<std::string> EndedWorkers(const pb::LedgerState& state,
   return names;
 }
 
-// A checkpoint may be of a history that has parted from the job's, as that of a copy's original.
-Version KeptThrough(const pb::LedgerState& state, const pb::Command::Restore& restore) {
-  const pb::LedgerState& saved = restore.begin();
-  const Version shared = std::min(restore.keeps_through(), state.version());
-  if (!DifferAt(shared, state.terms(), saved.terms())) return shared;
-  return std::min(shared, PartingOf(TipOf(state), TipOf(saved)).value_or(1) - 1);
-}
-
 // Own batches that a checkpoint brings back count as trained now, so that any rollback past them
 // knows. Its versions may be another job's.
 Version WithBatchesBack(Version kept, Version saved, const pb::LedgerState& state) {
   return saved > kept && state.rules() >= kRulesWithKeptEnds ? state.version() : kept;
+}
+
+void TakeBatches(const pb::Command::Restore& restore, pb::LedgerState& state) {
+  if (!restore.has_batches()) return;
+  state.set_archived_own_batch_version(WithBatchesBack(
+      state.archived_own_batch_version(), restore.batches().nameless_through(), state));
+  NoteRestore(restore.batches(), state);
 }
 
 // Those that the last rollback dismissed rejoin only at their next call.
@@ -168,8 +177,7 @@ void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
           "with --replace");
     }
     if (!restore.has_begin()) Refuse("no restore is under way");
-    const std::vector<std::string> ended =
-        EndedWorkers(state_, restore, KeptThrough(state_, restore));
+    const std::vector<std::string> ended = EndedWorkers(state_, restore);
     if (restore.replace() && RunsBeside(ended, state_) && !ended.empty() && !restore.undo_ended()) {
       Refuse(ObjectionToUndoing(ended));
     }
@@ -191,6 +199,7 @@ void Ledger::Restore(const pb::Command::Restore& restore, pb::Outcome& outcome,
   if (restore.archive()) VoidLookups(effect);
   for (const pb::WorkerRecord& position : restore.positions()) RestorePosition(position);
   if (!restore.finish()) return;
+  TakeBatches(restore, state_);
   if (replacing()) NoteRollback();
   state_.clear_restoring();
   state_.clear_replacing();
@@ -225,7 +234,8 @@ void Ledger::BeginRestore(const pb::LedgerState& saved, RoundEffect& effect) {
   AddExclusionsOf(saved, state_);
   TakeOver(saved, effect);
   PostponePendingRates(saved, state_);
-  effect.scale = RoundScale{.clock = TrainingClock()};  // Rows expire by the saved clock.
+  // Rows expire by the saved clocks.
+  effect.scale = RoundScale{.clock = TrainingClock(), .extra_clocks = ExtraClocksOf(state_)};
   *state_.mutable_schedule() = saved.schedule();
   PostponePendingModes(saved, state_);
   state_.set_enough_workers(false);
@@ -284,6 +294,7 @@ void Ledger::BeginRollback(const pb::Command::Restore& restore, RoundEffect& eff
   PostponePendingRates(saved, state_);
   PostponePendingModes(saved, state_);
   effect.cleared = TrainingClock();
+  effect.restored_extra_clocks = ExtraClocksOf(state_);
   state_.set_archived_workers(saved.archived_workers());
   if (!state_.marks().empty()) VoidLookups(effect);
   state_.set_replacing(true);
@@ -356,7 +367,7 @@ void Ledger::RestorePosition(const pb::WorkerRecord& saved) {
   worker.set_trained_by(saved.trained_by());
   RestoreTurn(state_, worker, saved);
   const Version known = std::max(worker.own_batch_version(), state_.archived_own_batch_version());
-  if (!replacing() || WithBatchesBack(known, saved.own_batch_version(), state_) == known) return;
+  if (WithBatchesBack(known, saved.own_batch_version(), state_) == known) return;
   // The name's present process can go back only to its own batches, or to a cursor.
   if (saved.trained_by() == worker.session() || saved.has_cursor()) {
     worker.set_own_batch_version(version());

@@ -32,4 +32,37 @@ bool HoldsWrite(const pb::TableRecord& table, Version written, const Terms& term
   return written >= table.declared_version() || std::ranges::any_of(table.restored(), has_it);
 }
 
+std::optional<pb::RestoredBatches> BatchesOf(const pb::LedgerState& saved,
+                                             const std::set<std::string>& named) {
+  Version latest = saved.archived_own_batch_version();
+  Version nameless = latest;
+  for (const pb::WorkerRecord& worker : saved.workers()) {
+    latest = std::max(latest, worker.own_batch_version());
+    if (!named.contains(worker.name())) nameless = std::max(nameless, worker.own_batch_version());
+  }
+  if (latest == 0) return std::nullopt;
+  pb::RestoredBatches batches;
+  batches.set_through(TermIdAt(saved.terms(), latest) != 0 ? latest : saved.version());
+  batches.set_term(TermIdAt(saved.terms(), batches.through()));
+  batches.set_saved_at(saved.version());
+  batches.set_nameless_through(nameless);
+  return batches;
+}
+
+void NoteRestore(const pb::RestoredBatches& batches, pb::LedgerState& state) {
+  auto& restored = *state.mutable_restored_batches();
+  if (restored.size() >= kRestoresKept) restored.DeleteSubrange(0, 1);
+  (*restored.Add() = batches).set_restored_at(state.version());
+}
+
+Version RestoredBatchesKeptBy(const pb::LedgerState& saved, const pb::LedgerState& state) {
+  Version kept = 0;
+  for (const pb::RestoredBatches& batches : state.restored_batches()) {
+    const bool had_them = saved.version() >= batches.through() &&
+                          TermIdAt(saved.terms(), batches.through()) == batches.term();
+    if (had_them && saved.rolled_back_at() <= batches.saved_at()) kept = batches.restored_at();
+  }
+  return kept;
+}
+
 }  // namespace paceline
