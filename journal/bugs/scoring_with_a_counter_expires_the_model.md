@@ -6,6 +6,6 @@ Found by an independent test of the fixes, before their release. None of 20 trai
 
 **Fix.** Such a step counts only if it pushes to every table with an expiry.
 
-**Left open.** Beside another table with an expiry, counters age only while somebody trains, as in 0.8.0 (`counters_beside_a_model_never_expire.py`). That needs a clock for each table, in images, checkpoints and exports too.
+**Left open until 0.11.0.** Beside another table with an expiry, [counters aged only while somebody trained](counters_beside_a_model_never_expire.md).
 
 **Test.** `tests/bugs/40-weighing-and-expiry/scoring_with_a_counter_expires_the_model.py`.

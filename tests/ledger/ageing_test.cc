@@ -37,6 +37,27 @@ TEST_F(Ageing, AWeightlessStepCountsOnlyIfItsTableExpires) {
   EXPECT_EQ(ledger_.TrainingClock(), 1);
 }
 
+TEST_F(Ageing, BesideAnotherExpiryACounterAgesAloneAndOnceInEachClock) {
+  Begin(kAsync, {"a", "trainer"});
+  DeclareCounters();
+  pb::TableSpec& model = *Command().mutable_declare() = state().tables(1).spec();
+  model.set_name("model");
+  Commit();
+  const auto of_counter = [&] {
+    return ledger_.TrainingClock() + state().tables(1).extra_clocks();
+  };
+  Advance("a", 1);
+  for (int step = 0; step < 10; ++step) Count(1);
+  EXPECT_EQ(ledger_.TrainingClock(), 0);
+  EXPECT_EQ(ExtraClocksOf(state()), (ExtraClocks{{TableIdOf("5"), 10}}));
+  for (Clock clock = 0; clock <= 20; ++clock) {
+    Advance("trainer", clock + 1);
+    EXPECT_EQ(of_counter(), std::max<Clock>(clock, 10));
+  }
+  Count(1);
+  EXPECT_EQ(of_counter(), 20);
+}
+
 TEST_F(Ageing, BehindAFrontThatStandsStillTheFleetsStepsCountOnce) {
   Begin(kAsync, {"quick", "a", "b"});
   Advance("quick", 101);

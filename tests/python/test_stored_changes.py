@@ -11,12 +11,14 @@ import paceline
 
 # isort: split
 import record_changes as recorded
+import record_counters
 
 
 @pytest.fixture
-def job(tmp_path):
-    subprocess.run(["tar", "-xf", FORMATS / "changes-0.10.0.tar.xz", "-C", tmp_path], check=True)
-    job = (tmp_path / "job").rename(tmp_path / "changes")
+def job(tmp_path, request):
+    name = getattr(request, "param", "changes")
+    subprocess.run(["tar", "-xf", FORMATS / f"{name}-0.10.0.tar.xz", "-C", tmp_path], check=True)
+    job = (tmp_path / "job").rename(tmp_path / name)
     renew(job / "etcd-tls", job / "etcd-tls")
     for _ in in_turn(job):
         story.run(job, "up")
@@ -49,3 +51,9 @@ def test_any_change_of_a_table_mends_an_average_whose_shards_had_parted(job, tmp
     paceline.export(tmp_path / "model", job, averaged=True)
     exported = paceline.load_export(tmp_path / "model").read({"resting": None})["resting"]
     assert exported.tolist() == pytest.approx(recorded.contents(job)["average"])
+
+
+@pytest.mark.parametrize("job", ["counters"], indirect=True)
+def test_its_counters_and_its_new_rate_give_what_they_gave(job):
+    expected = json.loads(Path(job.parent, "expected.json").read_text())
+    assert record_counters.contents(job) == expected

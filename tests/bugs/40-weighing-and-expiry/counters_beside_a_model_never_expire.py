@@ -1,10 +1,7 @@
-"""All tables age by one clock, which weightless pushes move only if they reach every table with an
-expiry. So counters keep their rows while a model beside them is only scored, and expire once it
-trains again.
+"""Counters with an expiry get weightless pushes while a model beside them, which has an expiry
+too, is only scored. They must expire all the same. With --control the model has no expiry.
 
-With --control the model has no expiry, and the counters expire at once.
-
-Limit: docs/tables.md (Expiry)
+Promise: docs/tables.md (Expiry)
 """
 
 import paceline
@@ -25,7 +22,7 @@ def main(job, _, control):
         for step, key in worker.steps(range(10)):
             step.push({"model": ([key], [[1]])}, examples=1)
     print(f"of 50 counts, {after_scoring} outlast scoring, and {kept()} training")
-    return bool(after_scoring != (0 if control else 50) or kept())
+    return bool(after_scoring or kept())
 
 
 verdict.conclude(verdict.on_patient_cluster, main)

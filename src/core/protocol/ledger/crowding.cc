@@ -40,13 +40,13 @@ bool EvictOneClock(pb::Crowding& crowding, int64_t expire_after, Clock now) {
 
 void Ledger::EvictWhileFull(const pb::Manifest& manifest, RoundEffect& effect) {
   if (state_.rules() < kRulesWithEviction) return AgeAllRowsAsBefore(manifest, effect);
-  const Clock now = std::max<Clock>(TrainingClock(), 0);
   for (const pb::Departure& departure : manifest.departures()) {
     const std::optional<uint32_t> number = TableNumber(departure.crowded_table());
     if (!number || FindLive(departure.member()) == nullptr) continue;
     pb::TableRecord& table = *state_.mutable_tables(static_cast<int>(*number));
     const int64_t expire_after = table.spec().expire_after();
     if (expire_after == 0) continue;
+    const Clock now = std::max<Clock>(TrainingClock(), 0) + table.extra_clocks();
     if (!table.has_crowding()) {
       table.mutable_crowding()->set_began_at(now);
       table.mutable_crowding()->set_evicted_below(now - expire_after);
