@@ -28,5 +28,24 @@ We had first lifted it at once at any age, and a tester showed that two bad batc
 
 ## What it costs
 
-No norm can tell a rare label from a bad batch that comes again and again. So `"auto"` now cuts only the first outlier of a size, and a job with such batches needs a number. The largest spike is never forgotten, since a label may be as rare as it likes.
 The race has not run with this rule. Rounds of earlier rules replay by the old one.
+
+## Bad batches that recur
+
+At first a spike might be as large as the largest before it. So one bad batch turned the clip off for all lone ones. We tried two limits, in the same imitation.
+
+- **Size:** a spike passes only if an earlier one was within twice its norm. A label loses one spike for each octave that it reaches.
+- **Budget:** a model that predicts a label's rate has a mean gradient of 0. So the label's spikes add up to no more than the clocks between them. We allow twice that, so that a model which predicts too little can rise.
+
+The first columns are the prediction over the true rate. "Low" starts at a fiftieth of it. The others are what a bad batch moves, where a calm clock moves 1: the most of three that shrink from 10,000 to 100, and the mean of 200 of 10,000.
+
+| rule | 0.003 clicks | 0.03 | 0.5 | noise | low | shrinking | every 20 clocks | every 1,000 |
+|---|---|---|---|---|---|---|---|---|
+| Release 0.10.0 | 0.04 | 0.00 | 0.88 | 0.61 | 0.00 | 2 | 2 | 2 |
+| Up to the largest | 0.97 | 1.01 | 1.00 | 1.01 | 1.01 | 1,000 | 9,950 | 9,950 |
+| Size | 0.97 | 1.01 | 1.00 | 1.01 | 1.01 | 2 | 9,950 | 9,950 |
+| Budget | 0.97 | 1.01 | 1.00 | 1.01 | 1.01 | 118 | 44 | 2,002 |
+| **Both** | 0.97 | 1.01 | 1.00 | 1.01 | 1.01 | 2 | 44 | 2,002 |
+
+**No rule on norms can do much better.** A spike of 1,000 in every 1,000 calm clocks is just what a right model gets from a label that rare. Whatever cuts the one biases the other, so there the user must say which it is, by giving a number.
+We did not build a rule on directions. It needs a sketch of every round's sum, and in a large model the sketch's error would drown one label.

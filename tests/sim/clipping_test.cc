@@ -40,6 +40,20 @@ TEST_P(Clipping, HoldsInEveryMode) {
   }
 }
 
+TEST_P(Clipping, OnlyTheAutomaticOnePassesLoneSpikesThatRecur) {
+  plan_.habits.sparse_percent = 0;
+  Start(1);
+  for (const int64_t bound : {kLockstep, int64_t{3}, kAsync}) {
+    job_->admin().SetMode(bound);
+    const char* path = GetParam() == kAutoClip ? "spike passed" : "round clipped";
+    const uint64_t before = world_.counted(path);
+    Await("two spikes", [&] { return world_.counted(path) >= before + 2; });
+    GoOnAndCompare();
+  }
+  EXPECT_GT(world_.counted("round clipped"), 0);
+  EXPECT_EQ(world_.counted("spike passed") > 0, GetParam() == kAutoClip);
+}
+
 TEST_P(Clipping, ASuccessorAddsUpARoundThatWasOnlyPrepared) {
   Start(2);
   InterceptCommits(Etcd::Fate::kLost);

@@ -25,6 +25,18 @@ TEST_P(Rounding, AStepIsStagedAgainWithTheSameBytes) {
   EXPECT_GT(world_.counted("rounded step saved"), 0);
 }
 
+// A part needs all of the table's rows to be rotated.
+TEST_P(Rounding, OnOneShardRowsAreRotatedIfThatIsAsked) {
+  plan_.shards = 1;
+  Start(3);
+  AwaitProgress();
+  job_->Primary(0).Kill();
+  RunFor(1s);
+  AwaitProgress();
+  Observe();
+  EXPECT_EQ(world_.counted("rows rotated") > 0, plan_.habits.coarsest == Encoding::kRotated2);
+}
+
 TEST_P(Rounding, AnExactWorkerStaysExactAmongThoseThatRound) {
   plan_.bound = kLockstep;  // So all of them share each round.
   plan_.habits.sparse_percent = 50;

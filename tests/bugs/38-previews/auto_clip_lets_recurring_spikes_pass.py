@@ -1,10 +1,8 @@
-"""Under clip_norm="auto", bad batches come 20 clocks apart, and each is smaller than the last. The
-first is cut, and the later ones are applied whole. With --control there is only the first.
+"""Under clip_norm="auto", bad batches come 20 clocks apart, and each is smaller than the last. All
+must be cut. With --control there is only the first.
 
 Promise: docs/tables.md, that "auto" clips at twice the norm's running mean.
 """
-
-# Open: a lone spike looks like the gradient of a rare label.
 
 import paceline
 

@@ -17,6 +17,8 @@ bool HasAllDeclared(const pb::Manifest& manifest) {
 }  // namespace
 
 void WeightOracle::BeforeCommit(const pb::Manifest& manifest, const Ledger& ledger) {
+  if (std::exchange(last_round_, manifest.round()) != manifest.parent() || ledger.restoring())
+    has_run_apart_ = ledger.state().fleet().has_run_apart();
   const int64_t now = ledger.state().pins().millis();
   for (const pb::Step& step : manifest.steps()) {
     names_[step.member()] = ledger.FindLive(step.member())->name();
@@ -75,13 +77,12 @@ void WeightOracle::AfterCommit(const pb::Manifest& manifest, const Ledger& ledge
 
   constexpr double kRounding = 1e-6;
   const bool lockstep = manifest.steps(0).bound() == kLockstep;
-  const bool has_run_apart = ledger.state().fleet().has_run_apart();
   has_run_apart_ = has_run_apart_ || !lockstep;
-  Require(has_run_apart ? has_run_apart_ : lockstep, "the ledger is wrong about past modes");
   double least = fleets / examples * static_cast<double>(*batches_.begin());
   auto most = static_cast<double>(most_members_ * *batches_.rbegin());
   if (lockstep) {
-    const bool is_whole = !has_run_apart || HasAllDeclared(manifest);
+    const bool is_whole = !has_run_apart_ || HasAllDeclared(manifest);
+    if (!is_whole) world_.Count("lockstep clock weighed in its declared fleet");
     least = is_whole ? examples : std::max(least, examples);
     most = is_whole ? examples : std::max(most, examples);
   }

@@ -27,7 +27,9 @@ class WeightOracle {
   size_t trainers_ = 0;      // That surely count in this round.
   size_t most_members_ = 0;  // That were there, or were declared.
   std::set<uint64_t> batches_;
-  bool has_run_apart_ = false;  // In any history.
+  // Whether a step has been trained outside lockstep. Only another history is asked for that.
+  bool has_run_apart_ = false;
+  RoundId last_round_ = 0;
 };
 
 }  // namespace paceline::sim

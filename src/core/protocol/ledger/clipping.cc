@@ -14,21 +14,38 @@ constexpr double kRunningClocks = 20;
 constexpr int kMostRoundsKept = 64;
 constexpr double kJump = 2;       // A swing grows by less in a clock,
 constexpr double kFarAbove = 10;  // and stays within so many times the limit.
+constexpr double kAlike = 2;      // Spikes are of one size if they differ by less.
 
 using Round = pb::Clipping::Round;
 
 // The automatic clip is for swings, which grow from clock to clock. A rare label makes a lone spike
 // instead, and to cut each of those would teach the model that the label never comes. So a norm
-// that jumps out of a calm may be as large as any that did so before, and fell back at once. See
-// journal/rare-norms.md.
+// that jumps out of a calm passes if one of its size did so before, and fell back at once. A
+// label's spikes only balance the clocks between them, so they get no more in all than those might
+// have had. See journal/rare-norms.md.
 bool Jumps(double calm, double norm, double usual_limit) {
   return calm <= usual_limit && norm > usual_limit && norm > kJump * calm;
 }
 
 double SpikeAllowed(const pb::Clipping& past, const Round& round) {
-  if (round.jumped()) return past.largest_jump();
   const Round& before = past.rounds(0);  // The label may come in two clocks in a row.
-  return before.jumped() ? std::min(before.norm(), past.largest_jump()) : 0;
+  if (!round.jumped() && !before.jumped()) return 0;
+  const double norm = round.jumped() ? round.norm() : std::min(round.norm(), before.norm());
+  const auto unlike = std::ranges::upper_bound(past.spikes(), kAlike * norm);
+  if (unlike == past.spikes().begin()) return 0;
+  return std::min({norm, *std::prev(unlike), past.credit()});
+}
+
+void NoteSpike(pb::Clipping& past, double norm) {
+  auto& spikes = *past.mutable_spikes();
+  const auto octave = [](double value) { return std::ilogb(value); };
+  const auto alike = std::ranges::find(spikes, octave(norm), octave);
+  if (alike != spikes.end()) {
+    *alike = std::max(*alike, norm);
+  } else {
+    spikes.Add(norm);
+    std::ranges::sort(spikes);
+  }
 }
 
 // The running norm follows clipped norms, and so would take hundreds of clocks to reach gradients
@@ -64,7 +81,7 @@ void Remember(pb::Clipping& past, const Round& round, double usual_limit) {
   }
   for (const Round& gone : rounds | std::views::take(rounds.size() - kept)) {
     if (gone.jumped() && round.norm() <= usual_limit && gone.norm() > kJump * round.norm())
-      past.set_largest_jump(std::max(past.largest_jump(), gone.norm()));
+      NoteSpike(past, gone.norm());
   }
   rounds.DeleteSubrange(0, rounds.size() - kept);
 }
@@ -114,6 +131,10 @@ double ClipRound(pb::Clipping& past, const pb::Manifest& manifest, const pb::Squ
   const double factor = ClipFactor(manifest, norm, std::max(usual, spike));
   if (!scale.skipped.empty()) return factor;
   past.set_running_norm(running_norm);
+  if (rules >= kRulesWithRareNorms) {
+    const double earned = norm <= usual ? kAutoTimesRunningNorm * norm : usual - norm * factor;
+    past.set_credit(std::max(past.credit() + scale.share * earned, 0.0));
+  }
   Remember(past, round, usual);
   FollowNorm(past, norm * factor, scale.share);
   return factor;
@@ -121,8 +142,8 @@ double ClipRound(pb::Clipping& past, const pb::Manifest& manifest, const pb::Squ
 
 bool IsSound(const pb::Clipping& past) {
   const auto is_amount = [](double value) { return value >= 0 && std::isfinite(value); };
-  return is_amount(past.running_norm()) && is_amount(past.clocks()) &&
-         is_amount(past.largest_jump()) &&
+  return is_amount(past.running_norm()) && is_amount(past.clocks()) && is_amount(past.credit()) &&
+         std::ranges::all_of(past.spikes(), is_amount) && std::ranges::is_sorted(past.spikes()) &&
          std::ranges::all_of(past.rounds(), [&](const pb::Clipping::Round& round) {
            return is_amount(round.squared_norm()) && is_amount(round.norm()) &&
                   is_amount(round.share()) && round.share() > 0;
