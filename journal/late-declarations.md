@@ -30,4 +30,4 @@ So the doubt belongs to a table, and outlasts any claim. The notes are in the re
 All writes of a growth now depend on the claim, as those of a start did.
 
 A table that is both there and described is never filled again, whatever its note, since running workers may have trained it.
-A table that was dropped and is made again is described first, for the sake of readers. So it keeps the values of whoever declares it first, as a whole start does.
+A table that was dropped and is made again is described first, for the sake of readers. So the description [marks it as unfilled](bugs/remade_table_keeps_a_dead_workers_values.md) until its start has ended.

@@ -34,6 +34,8 @@ class Description:
     left_entries: dict[str, Shape] = field(default_factory=dict)
     # The stored name for each other name that a trainer has used. Unknown up to release 0.8.0.
     aliases: dict[str, str] | None = None
+    # Tables that were dropped, and that a start has yet to finish again. Nobody trains them.
+    unfilled: list[str] = field(default_factory=list)
 
     @property
     def held_tables(self) -> dict[str, Shape]:
@@ -50,6 +52,7 @@ class Description:
         self.left_entries = {
             name: it for name, it in earlier.held_entries.items() if name not in own
         }
+        self.unfilled = [name for name in earlier.unfilled if name not in own]
         self.aliases = (earlier.aliases or {}) | (self.aliases or {})
 
     def encode(self) -> bytes:
@@ -69,6 +72,7 @@ class Description:
             left_tables=_shapes(fields.get("left_tables", {})),
             left_entries=_shapes(fields.get("left_entries", {})),
             aliases=fields.get("aliases"),
+            unfilled=fields.get("unfilled", []),
         )
 
 
@@ -104,6 +108,10 @@ class Stored:
         # A new job is about to be described, which spares a whole fleet the listing.
         is_new = model is None and not observer.read({}, timeout=timeout).clock
         return Stored(_TimedReader(observer, timeout), tables, model, None if is_new else keys)
+
+    @property
+    def unfilled(self) -> set[str]:
+        return set(self.model.unfilled if self.model else ())
 
     @property
     def entries(self) -> dict[str, Shape]:

@@ -241,18 +241,27 @@ def test_a_growth_that_was_cut_off_leaves_none_of_its_values(job, monkeypatch, l
         assert new_values(model) == {1}
 
 
-def test_a_table_that_has_been_described_is_never_filled_again(job, monkeypatch):
-    with launch(job, new_model(1)):
-        pass
-    paceline.drop_table("new.mark", job)
-    with monkeypatch.context() as patch:  # Workers that are running may train it from here on.
-        patch.setattr(Layout, "growing_atoms", crash)
-        with pytest.raises(Crash), paceline.connect(job) as worker:
-            wrap(worker, new_model(7))
-    grown = new_model(2)
+@pytest.mark.parametrize("between", [None, old_model])
+def test_a_dropped_table_is_trained_only_once_a_start_has_finished_it(job, monkeypatch, between):
+    with launch(job, new_model(1)) as (_, running):
+        paceline.drop_table("new.mark", job)
+        paceline.drop_table("new.rows.weight", job)
+        with monkeypatch.context() as patch:
+            patch.setattr(Layout, "growing_atoms", crash)
+            with pytest.raises(Crash), paceline.connect(job) as worker:
+                wrap(worker, new_model(7))
+        running.worker.tables()
+        with pytest.raises(ValueError, match="table was dropped"):
+            running.refresh()
+    if between:
+        with launch(job, between(), strict=False):
+            pass
+    with launch(job, new_model(2), strict=not between) as (model, _):
+        assert new_values(model) == {2}
+    grown = new_model(3)
     grown["newer"] = nn.Linear(1, 1)
     with launch(job, grown, strict=False) as (model, _):
-        assert model["new"].mark.tolist() == [7] * 4
+        assert new_values(model) == {2}
 
 
 def test_a_rollback_within_the_start_is_named(worker, tmp_path, monkeypatch):
