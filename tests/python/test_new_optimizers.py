@@ -177,3 +177,19 @@ def test_an_optimizer_that_is_named_brings_its_rate_whatever_was_set(up):
         paceline.set_table("items", cluster.job, optimizer=paceline.SGD(0.25))
         assert move(worker) == 0.25
         assert "lr=0.25" in cluster.run("table", "list")
+
+
+@pytest.mark.parametrize("lr", [0.005, 0.5])
+def test_a_new_rate_moves_no_weight_under_ftrl(job, worker, lr):
+    def after(gradient):
+        worker.begin().push({"rows": (KEYS, gradient.reshape(4, 3)), "tower": gradient}).wait(60)
+        read = paceline.observe(job).read({"rows": KEYS, "tower": None})
+        return np.concatenate([read["rows"].ravel(), read["tower"]])
+
+    Pair(worker).declare(paceline.FTRL(0.05, l1=1, l2=2))
+    before = after(np.linspace(-4, 4, 12))
+    assert 0 < np.count_nonzero(before) < len(before)
+    faster = paceline.FTRL(lr, l1=1, l2=2)
+    paceline.set_table("rows", job, optimizer=faster)
+    worker.dense("tower", 12, optimizer=faster, replace_optimizer="keep_state")
+    assert_allclose(after(np.full(12, 1e-9)), before, atol=1e-6)

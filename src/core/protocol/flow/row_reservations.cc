@@ -73,6 +73,7 @@ void RowReservations::Reserve(Claim claim) {
   const Payload slice = claim.slice;
   served_.MeasureGrowth(slice, [this, claim = std::move(claim)](Growth growth) {
     if (IsBeingDeclared(claim.declares)) growth = {};
+    if (IsSession(claim.key.first)) growth.bytes = growth.OfAssignment();
     if (Fits(growth.bytes, claim.limit)) return Accept(claim, growth.bytes);
     if (served_.summary().bytes + growth.bytes > claim.limit) return Refuse(claim, growth);
     contested_.push_back(claim);
