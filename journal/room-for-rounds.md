@@ -60,7 +60,7 @@ The seeded search found one more in 38 cases: three snapshots of narrow rows, be
 - A rebuild from a full, busy replica can stop the training until the image is sent.
 - The pace of a job that is far from its limit was not measured again. Each slice costs one more pass over its headers.
 
-**Not counted.** The ledger is only measured with the rest of the process, and nothing refuses its growth.
+[The ledger](bugs/large_ledger_overruns_memory.md) and [an assignment past `max_rows`](bugs/assign_to_max_rows_table_overruns_memory.md) were counted later.
 
 ## Logs of 0.10.0
 

@@ -3,7 +3,6 @@ The replica must keep its memory, or the job must refuse them. The control has s
 
 Promise: docs/promises.md: memory is bounded
 """
-# Open: the ledger counts against no limit
 
 import contextlib
 import os

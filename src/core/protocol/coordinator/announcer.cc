@@ -96,6 +96,7 @@ Message Announcer::MakeView(Client& client) {
         static_cast<float>(ToSeconds(host_.Now() - client.held_since)));
   }
   if (has_acknowledged_) FillLedgerView(tip_, client.beat, *view.mutable_ledger());
+  if (has_acknowledged_ && has_no_room_) view.mutable_ledger()->set_has_no_room(true);
   client.viewed_horizon = view.ledger().horizon();
   client.viewed_median = view.ledger().median();
   client.viewed_upper_median = view.ledger().upper_median();

@@ -35,6 +35,19 @@ uint64_t CapacityWatch::CapacityBytes() const {
   return capacity;
 }
 
+bool CapacityWatch::LacksRoomForRecords() const {
+  for (uint32_t shard = 0; shard < roster_.shards(); ++shard) {
+    const uint64_t limit = LimitOf(shards_[shard].capacity);
+    const auto is_full = [&](const ReplicaRoster::Slot& slot) {
+      const pb::ReplicaTotals& totals = slot.beat.totals();
+      return roster_.Serving(slot) && totals.table_bytes() >= limit &&
+             totals.record_bytes() > limit / 16;
+    };
+    if (std::ranges::any_of(roster_.slots(shard), is_full)) return true;
+  }
+  return false;
+}
+
 uint64_t CapacityWatch::FreeBytes(const Ledger& ledger, bool for_expiry) const {
   uint64_t rounds = 0;
   for (const auto& [id, spec] : ledger.catalog()) {

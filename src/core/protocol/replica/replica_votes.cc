@@ -231,6 +231,7 @@ pb::ReplicaBeat Replica::Report() const {
   totals.set_rows(served.rows);
   totals.set_evicted_rows(served.evicted_rows);
   totals.set_table_bytes(served.bytes);
+  totals.set_record_bytes(served.record_bytes);
   totals.set_staged_bytes(staging_area_.staged_bytes());
   totals.set_pushed_bytes(staging_area_.pushed_bytes());
   totals.set_logged_bytes(archive_.logged_bytes());
