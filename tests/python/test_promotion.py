@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from urllib.request import urlopen
@@ -146,6 +147,34 @@ def test_a_follower_keeps_its_version_if_the_files_are_not_what_was_promoted(tea
         assert steps_in(follower.wait(60)) == 2
 
 
+@pytest.mark.parametrize("fate", ["gone", "base gone", "damaged", "gone from a bucket"])
+def test_a_follower_tells_when_the_files_that_it_has_loaded_change(team, bucket, capfd, fate):
+    team.release("base")
+    team.release("model", since="base")
+    path = team.folder / ("base" if fate == "base gone" else "model")
+    good = path.read_bytes()
+    if fate == "gone from a bucket":
+        paceline.export(bucket / "model", team.job)
+        paceline.promote(bucket / "model", team.job)
+        good = bucket.get("model")
+    with team.follow() as follower:
+        if fate == "damaged":
+            path.write_bytes(good.replace(np.float32(2).tobytes(), np.float32(3).tobytes()))
+        else:
+            bucket.remove("model") if fate == "gone from a bucket" else path.unlink()
+        logged, deadline = "", time.monotonic() + 60
+        while "the follower stays at version" not in logged or follower.staleness < 1:
+            assert time.monotonic() < deadline
+            time.sleep(0.1)
+            logged += capfd.readouterr().err
+        assert steps_in(follower.latest()) == 2
+        bucket.put("model", good) if fate == "gone from a bucket" else path.write_bytes(good)
+        while follower.staleness > 1:
+            assert time.monotonic() < deadline
+            time.sleep(0.1)
+        assert steps_in(follower.latest()) == 2
+
+
 def test_what_could_not_be_served_is_not_promoted(team):
     version = team.release("monday")["version"]
     team.train()
@@ -272,6 +301,28 @@ def test_a_file_that_is_being_replaced_is_not_promoted(team, bucket):
         paceline.promote(bucket / "model", team.job)
     assert steps_in(team.follow().latest()) == 1
     paceline.promote(bucket / "model", team.job, version=export.result()["version"])
+
+
+def test_an_export_spares_a_key_that_is_filled_and_promoted_during_its_upload(team, bucket):
+    def export():
+        return paceline.export(bucket / "model", team.job)
+
+    with team.cluster.connect("worker") as worker:
+        worker.dense("large", 3_000_000)  # More than one part.
+    team.train()
+    with held_at(bucket, lambda _, path: "?uploads" in path, export) as slow:
+        team.train()
+        paceline.promote(bucket / "model", team.job, version=export()["version"])
+    assert "which is promoted" in str(slow.exception())
+    assert steps_in(team.follow().latest()) == 2
+
+
+def test_replacing_a_file_removes_nothing_of_an_export_that_is_named_for_its_version(team):
+    team.train()
+    version = paceline.export(team.folder / "model", team.job)["version"]
+    (draft := team.folder / f"model.{version}.partial").write_bytes(b"half written")
+    team.export("model")
+    assert draft.read_bytes() == b"half written"
 
 
 def test_a_promoted_file_that_cannot_be_read_is_not_taken_for_gone(team, bucket):

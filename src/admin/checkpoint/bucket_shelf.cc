@@ -6,14 +6,22 @@
 
 #include <algorithm>
 
+#include "admin/checkpoint/bucket_notice.h"
 #include "admin/checkpoint/checkpoint.h"
 #include "admin/checkpoint/shelf.h"
 #include "paceline/errors.h"
 #include "runtime/locations/s3_bucket.h"
-#include "runtime/locations/s3_upload.h"
 
 namespace paceline {
 namespace {
+
+constexpr std::string_view kReader = ".reader-";
+constexpr std::string_view kRollback = ".rollback-";
+constexpr std::string_view kRemoval = ".removal-";
+
+Location WithoutSlash(const Location& folder) {
+  return folder.name().empty() ? folder.Parent() : folder;
+}
 
 Location ClaimOf(const Location& folder) { return folder.WithSuffix(kClaimSuffix); }
 
@@ -25,38 +33,6 @@ void RemoveShardFiles(const Location& folder) {
   }
 }
 
-constexpr std::string_view kRollback = ".rollback-";
-constexpr std::string_view kRemoval = ".removal-";
-
-// As in notice.h: a rollback and a rotation each put up their own, and then look for the other's.
-class NoticeInBucket {
- public:
-  NoticeInBucket(const Location& folder, std::string_view kind)
-      : object_(folder.WithSuffix(fmt::format("{}{}", kind, NewWriterMark()))) {
-    object_.Create()->Publish(0);
-  }
-  NoticeInBucket(const NoticeInBucket&) = delete;
-  NoticeInBucket& operator=(const NoticeInBucket&) = delete;
-  ~NoticeInBucket() {
-    try {
-      Remove(object_);
-    } catch (const std::exception& error) {
-      spdlog::warn("{} is left behind: {}", object_.string(), error.what());
-    }
-  }
-
-  static std::optional<Location> Find(const Location& folder, std::string_view kind) {
-    const std::string prefix = folder.WithSuffix(kind).name();
-    for (const std::string& name : folder.Parent().List()) {
-      if (name.starts_with(prefix)) return folder.Parent() / name;
-    }
-    return std::nullopt;
-  }
-
- private:
-  const Location object_;
-};
-
 void RemoveWhole(const Location& folder) {
   // A claim that is there already serves as well: its writer has finished, or has been killed.
   folder.bucket()->Claim(ClaimOf(folder).key());
@@ -67,12 +43,12 @@ void RemoveWhole(const Location& folder) {
 
 // Call it with the notice of a removal up.
 bool IsHeld(const Location& folder) {
-  const std::optional<Location> rollback = NoticeInBucket::Find(folder, kRollback);
-  if (rollback) {
+  if (const std::optional<Location> rollback = NoticeInBucket::Find(folder, kRollback)) {
     spdlog::warn("{} stays, since a rollback is loading it. If that has died, remove {}",
                  folder.string(), rollback->string());
+    return true;
   }
-  return rollback.has_value();
+  return NoticeInBucket::Find(folder, kReader).has_value();
 }
 
 std::string ClaimUnused(const Location& folder) {
@@ -101,8 +77,13 @@ class DraftInBucket final : public CheckpointDraft {
     if (stage_ == Stage::kSendingIndex) return;
     try {
       // A rotation may have taken it for dead, and cleared the folder before its last shard came.
-      if (!HoldsClaim() && (stage_ != Stage::kSendingShards || !ClaimAgain())) return;
+      const bool is_overtaken = !HoldsClaim();
+      if (is_overtaken && (stage_ != Stage::kSendingShards || !ClaimAgain())) return;
       if (stage_ == Stage::kSendingShards && !Checkpoint::IsAt(folder_)) RemoveShardFiles(folder_);
+      // Without it, a shard that arrives late would make the series' newest a damaged checkpoint.
+      if (stage_ == Stage::kSendingShards && !is_overtaken && IsNameInSeries(folder_.name()) &&
+          folder_.bucket()->has_stray_writes())
+        return;
       Remove(ClaimOf(folder_));
     } catch (const std::exception& error) {
       spdlog::warn("{} is left behind: {}", ClaimOf(folder_).string(), error.what());
@@ -150,12 +131,20 @@ class InBucket final : public Shelf {
     Remove(ClaimOf(folder));
   }
 
-  std::shared_ptr<const void> Hold(const Location& /*folder*/) const override { return nullptr; }
+  std::shared_ptr<const void> Hold(const Location& given) const override {
+    const Location folder = WithoutSlash(given);
+    if (!IsNameInSeries(folder.name())) return nullptr;
+    try {
+      return std::make_shared<const NoticeInBucket>(folder, kReader);
+    } catch (const InvalidArgument&) {
+      return nullptr;  // These keys may only read.
+    }
+  }
 
   std::shared_ptr<const void> HoldForRollback(const Location& given,
                                               bool /*is_locked*/) const override {
-    const Location folder = given.name().empty() ? given.Parent() : given;
-    if (!folder.name().starts_with(kSeriesPrefix)) return nullptr;
+    const Location folder = WithoutSlash(given);
+    if (!IsNameInSeries(folder.name())) return nullptr;
     auto notice = std::make_shared<const NoticeInBucket>(folder, kRollback);
     if (const std::optional<Location> removal = NoticeInBucket::Find(folder, kRemoval)) {
       RefuseCheckpoint(folder,
@@ -173,7 +162,7 @@ class InBucket final : public Shelf {
 
   void RemoveLeftOvers(const Location& series) const override {
     for (const std::string& name : series.List()) {
-      const size_t end = std::min(name.find(kRollback), name.find(kRemoval));
+      const size_t end = std::min({name.find(kReader), name.find(kRollback), name.find(kRemoval)});
       if (!name.starts_with(kSeriesPrefix) || end == std::string::npos) continue;
       if (!Checkpoint::IsAt(series / name.substr(0, end))) Remove(series / name);
     }
@@ -184,7 +173,8 @@ class InBucket final : public Shelf {
     const NoticeInBucket removal(from, kRemoval);
     if (IsHeld(from) || is_needed()) return false;
     const auto copy = [&](const std::string& name) {
-      to.bucket()->CopyIn(*(from / name).Open(), (to / name).key());
+      const std::unique_ptr<ReadableFile> file = (from / name).Open();
+      to.bucket()->CopyIn(*file, (to / name).key())->Publish(file->Size());
     };
     // It is there already if an earlier move was cut off after the copy.
     const std::optional<Checkpoint> there = Checkpoint::TryOpen(to);

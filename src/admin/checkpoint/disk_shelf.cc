@@ -174,7 +174,7 @@ class OnDisk final : public Shelf {
   std::shared_ptr<const void> HoldForRollback(const Location& location,
                                               bool is_locked) const override {
     const fs::path folder = canonical(location.path());
-    if (!folder.filename().string().starts_with(kSeriesPrefix)) return nullptr;
+    if (!IsNameInSeries(folder.filename().string())) return nullptr;
     std::unique_ptr<Notice> notice;
     try {
       notice =

@@ -37,7 +37,7 @@ class Shelf {
   virtual void RemoveDraft(const Location& folder) const = 0;
   virtual void RemoveLeftOvers(const Location& /*series*/) const {}
 
-  // RemoveUnlessHeld spares the checkpoint while the result lives, if there are locks.
+  // RemoveUnlessHeld spares the checkpoint while the result lives. Null if that cannot be had.
   virtual std::shared_ptr<const void> Hold(const Location& folder) const = 0;
   // See Checkpoint::HoldForRollback.
   virtual std::shared_ptr<const void> HoldForRollback(const Location& folder,

@@ -4,6 +4,7 @@
 
 #include "admin/cli/command.h"
 #include "client/operator.h"
+#include "runtime/locations/bucket_timeout.h"
 
 namespace paceline {
 
@@ -11,11 +12,15 @@ namespace paceline {
 struct ActionOptions {
   std::string job;
   double timeout = 30;
+  BucketTimeout bucket_timeout;  // The same, if it is given.
   bool json = false;
 
   void AddTo(CLI::App& app) {
     AddJobOption(app, job);
-    AddTimeoutOption(app, timeout);
+    const CLI::Option* option = AddTimeoutOption(app, timeout);
+    app.final_callback([this, option] {
+      if (option->count() > 0) bucket_timeout = FromSeconds(timeout);
+    });
     AddJsonFlag(app, json);
   }
   // Commits `command`, signed with this user's name.

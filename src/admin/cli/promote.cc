@@ -13,7 +13,7 @@ struct PromotionOptions : ActionOptions {
 int Run(const PromotionOptions& options) {
   Operator connection(options.job);
   const pb::Promotion promoted =
-      Promote(options.path, options.version,
+      Promote(Location::Parse(options.path, options.bucket_timeout), options.version,
               [&](const pb::Command& command) { options.Run(connection, command); });
   if (options.json) {
     PrintJson({{"path", promoted.path()}, {"version", promoted.version()}});

@@ -20,6 +20,10 @@ namespace {
 constexpr int kRestPerFailedLoad = 10;
 constexpr Duration kPatienceWithNotice = 3s;
 constexpr Duration kBetweenLooks = 50ms;
+// Each look is at one of the loaded files, in turn. A request to a bucket costs money.
+constexpr Duration kBetweenLooksAtDisk = 1s;
+constexpr Duration kBetweenLooksAtBucket = 5s;
+constexpr Duration kPatienceWithLook = 500ms;
 
 // Rows that are in no file come from the tables' declarations, so those count too.
 uint64_t ChecksumOfModel(const ExportHead& head, uint64_t of_weights) {
@@ -55,14 +59,13 @@ void RequireUnreplaced(const ExportChain& chain, std::string_view consequence) {
 
 }  // namespace
 
-pb::Promotion Promote(const std::string& path, std::optional<uint64_t> version,
+pb::Promotion Promote(const Location& file, std::optional<uint64_t> version,
                       const std::function<void(const pb::Command&)>& run) {
-  const Location file = Location::Parse(path);
   const ExportChain chain = ExportChain::Complete({file});
   const ExportMark& mark = chain.head().mark;
   if (version && *version != mark.version) {
-    throw InvalidArgument(fmt::format("{} holds version {}, not {}. Nothing was promoted", path,
-                                      mark.version, *version));
+    throw InvalidArgument(fmt::format("{} holds version {}, not {}. Nothing was promoted",
+                                      file.string(), mark.version, *version));
   }
   const std::string whole_path = file.bucket() ? file.string() : WholePath(file.path()).string();
   if (!google::protobuf::internal::IsStructurallyValidUTF8(whole_path)) {
@@ -83,7 +86,10 @@ pb::Promotion Promote(const std::string& path, std::optional<uint64_t> version,
 uint64_t promote(const std::string& job, const std::string& path, const PromoteOptions& options) {
   Operator connection(job);
   const auto run = [&](const pb::Command& command) { connection.Run(command, options.timeout); };
-  return Promote(path, options.version, run).version();
+  const Deadline deadline = DeadlineAfter(options.timeout);
+  const BucketTimeout timeout =
+      deadline ? BucketTimeout(*deadline - Time::clock::now()) : std::nullopt;
+  return Promote(Location::Parse(path, timeout), options.version, run).version();
 }
 
 PromotionLoader::PromotionLoader(const std::vector<std::string>& tables) {
@@ -98,7 +104,8 @@ std::optional<Model> PromotionLoader::Load(const pb::Promotion& promotion,
         "promote FILE`");
   }
   const std::string identity = promotion.SerializeAsString();
-  if (identity == loaded_) return std::nullopt;
+  if (identity == loaded_ && !HaveFilesChanged()) return std::nullopt;
+  loaded_.clear();
   const Time start = Time::clock::now();
   if (identity == failed_ && start < retry_at_) throw InvalidArgument(failure_);
   std::optional<Model> model;
@@ -124,7 +131,21 @@ std::optional<Model> PromotionLoader::Load(const pb::Promotion& promotion,
   return model;
 }
 
-Model PromotionLoader::Read(const pb::Promotion& promotion) const {
+// A follower that started now could not load them, which the operator should hear before that.
+bool PromotionLoader::HaveFilesChanged() {
+  if (Time::clock::now() < next_look_) return false;
+  const auto& [file, stamp] = stamps_[looks_++ % stamps_.size()];
+  next_look_ = Time::clock::now() + (file.bucket() ? kBetweenLooksAtBucket : kBetweenLooksAtDisk);
+  try {
+    return file.Stamp() != stamp;
+  } catch (const Unavailable&) {
+    return false;  // An outage says nothing of the file.
+  } catch (const InvalidArgument&) {
+    return true;
+  }
+}
+
+Model PromotionLoader::Read(const pb::Promotion& promotion) {
   const ExportChain chain = ExportChain::Complete({Location::Parse(promotion.path())});
   const ExportMark& mark = chain.head().mark;
   const auto require_promoted = [&](uint64_t of_weights) {
@@ -135,6 +156,10 @@ Model PromotionLoader::Read(const pb::Promotion& promotion) const {
         mark.version));
   };
   if (mark.checksum) require_promoted(*mark.checksum);
+  const Location folder = Location::Parse(promotion.path(), kPatienceWithLook).Parent();
+  stamps_.clear();
+  for (const ExportFile& file : chain.files())
+    stamps_.emplace_back(folder / file.path().name(), file.path().Stamp());
   return LoadModel(wanted_, chain.head(), [&](const VisitSection& write) {
     require_promoted(chain.ForEachSection([&](const Section& section) {
       if (IsInterrupted()) throw Interrupted("interrupted while loading an export");

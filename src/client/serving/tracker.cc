@@ -30,7 +30,8 @@ Tracker::~Tracker() {
   spent_ = nullptr;
   if (held_) held_->rides = false;
   try {
-    if (observer_->driver.gave_up()) observer_->driver.Barrier(DeadlineAfter(1s));
+    if (has_asked_for_snapshot_ && observer_->driver.gave_up())
+      observer_->driver.Barrier(DeadlineAfter(1s));
   } catch (const Error&) {
     return;
   }
@@ -81,6 +82,7 @@ std::optional<Model> Tracker::Advance(Version needed, Duration max_age) {
   request.set_max_age_millis(
       std::chrono::duration_cast<std::chrono::milliseconds>(max_age).count());
   if (held_) request.set_base(held_->hold);
+  has_asked_for_snapshot_ = true;
   auto snapshot = TakeSnapshot(observer_, request, DeadlineAfter(kPatience));
   const Version version = snapshot->version;
   // A reshard ends a follower's holds.

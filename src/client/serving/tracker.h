@@ -49,8 +49,9 @@ class Tracker {
   std::shared_ptr<Snapshot::State> spent_;
   std::set<TableId> held_tables_;
   Version published_ = 0;
-  Version newest_rows_ = 0;      // No row that has been fetched is of a later version.
-  int mixed_fetches_ = 0;        // Since the last that could be published.
+  Version newest_rows_ = 0;  // No row that has been fetched is of a later version.
+  int mixed_fetches_ = 0;    // Since the last that could be published.
+  bool has_asked_for_snapshot_ = false;
   bool first_rest_due_ = false;  // No spent snapshot is there to say it.
 };
 

@@ -11,7 +11,7 @@ namespace paceline {
 namespace {
 
 Location PlaceOf(const Location& file, uint64_t version) {
-  return file.WithSuffix(fmt::format(".{}.partial", version));
+  return file.WithSuffix(fmt::format(".replacing-{}.partial", version));
 }
 
 }  // namespace

@@ -16,13 +16,13 @@ class AwsProfile {
 
   const std::string& name() const { return name_; }
   std::string Get(const std::string& setting, const std::string& otherwise = "") const;
+  // As its `services` section has it for S3. Empty if that has none.
+  const std::string& s3_endpoint() const { return s3_endpoint_; }
 
  private:
-  // Settings that it has already stay.
-  void ReadSection(const std::string& path, const std::string& title);
-
   std::string name_;
   std::map<std::string, std::string> settings_;
+  std::string s3_endpoint_;
 };
 
 }  // namespace paceline

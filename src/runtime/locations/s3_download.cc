@@ -31,7 +31,7 @@ std::optional<S3Object> S3Object::Find(const S3Client& client, const std::string
   if (reply.error_code == "NoSuchKey") return std::nullopt;
   if (reply.status == kRangeNotSatisfiable) return S3Object{.key = key};
   if (!reply.ok()) client.Refuse(request, reply);
-  S3Object object{.key = key, .etag = reply.etag, .writer = reply.writer};
+  S3Object object{.key = key, .etag = reply.etag, .writer = reply.writer, .age = reply.age};
   const std::string size = reply.content_range.substr(reply.content_range.find('/') + 1);
   if (!reply.body.empty() && !absl::SimpleAtoi(size, &object.size)) {
     throw Error(fmt::format("cannot read {}: its server gives no ranges", client.UrlOf(key)));
@@ -39,27 +39,32 @@ std::optional<S3Object> S3Object::Find(const S3Client& client, const std::string
   return object;
 }
 
+S3Download::~S3Download() {
+  for (Block& block : blocks_) block.bytes.Interrupt();
+}
+
 void S3Download::Read(uint64_t offset, std::span<std::byte> out) {
   if (offset + out.size() > object_.size) {
     throw Error(fmt::format("{} shrank while it was read", name()));
   }
+  const std::string url = name();
   while (!out.empty()) {
     const uint64_t number = offset / kBytesPerBlock;
-    const std::shared_future<std::string> block = Want(number);
+    const Errand<std::string>& block = Want(number);
     FetchAheadOf(number);
     const std::string_view bytes =
-        std::string_view(block.get()).substr(offset % kBytesPerBlock, out.size());
+        std::string_view(block.Await(url)).substr(offset % kBytesPerBlock, out.size());
     std::memcpy(out.data(), bytes.data(), bytes.size());
     offset += bytes.size();
     out = out.subspan(bytes.size());
   }
 }
 
-std::shared_future<std::string> S3Download::Want(uint64_t number) {
+const Errand<std::string>& S3Download::Want(uint64_t number) {
   if (const auto kept = std::ranges::find(blocks_, number, &Block::number); kept != blocks_.end()) {
     blocks_.splice(blocks_.begin(), blocks_, kept);
   } else {
-    blocks_.push_front({number, std::async(std::launch::async, &S3Download::Fetch, this, number)});
+    blocks_.push_front({number, Errand<std::string>([this, number] { return Fetch(number); })});
     if (blocks_.size() > kBlocksKept) blocks_.pop_back();
   }
   return blocks_.front().bytes;

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <future>
 #include <list>
 #include <memory>
 #include <optional>
 #include <string>
 
+#include "core/base/errand.h"
 #include "runtime/locations/s3_client.h"
 #include "runtime/storage/file_access.h"
 
@@ -18,7 +18,8 @@ struct S3Object {
   std::string key;
   uint64_t size = 0;
   std::string etag = {};
-  std::string writer = {};  // See kWriterHeader.
+  std::string writer = {};           // See kWriterHeader.
+  std::optional<Duration> age = {};  // None if it is empty.
 };
 
 // Reads an object in blocks, and fetches some ahead of wherever it is read in order.
@@ -26,6 +27,7 @@ class S3Download final : public ReadableFile {
  public:
   S3Download(std::shared_ptr<const S3Client> client, S3Object object)
       : client_(std::move(client)), object_(std::move(object)) {}
+  ~S3Download() override;
 
   std::string name() const override { return client_->UrlOf(object_.key); }
   uint64_t Size() const override { return object_.size; }
@@ -34,10 +36,10 @@ class S3Download final : public ReadableFile {
  private:
   struct Block {
     uint64_t number = 0;
-    std::shared_future<std::string> bytes;
+    Errand<std::string> bytes;
   };
 
-  std::shared_future<std::string> Want(uint64_t number);
+  const Errand<std::string>& Want(uint64_t number);
   void FetchAheadOf(uint64_t number);
   std::string Fetch(uint64_t number) const;
 

@@ -1,11 +1,6 @@
-"""The manual: "If the file is gone, damaged or replaced, a follower keeps its version and logs why,
-and `staleness` grows. Alert on that." A follower that has loaded the promoted export never looks at
-the file again. When that is removed, as by a clean-up of old exports, it logs nothing and
-`staleness` stays under a second. So no alert fires until a server restarts, and is refused. With
---control the file goes before the follower has loaded it, and `staleness` grows.
+"""When the promoted export that a follower has loaded is removed, its `staleness` grows
+(docs/serving.md). With --control the file goes before the follower has loaded it.
 """
-
-# Open: a follower never looks at a loaded file again.
 
 import os
 import signal

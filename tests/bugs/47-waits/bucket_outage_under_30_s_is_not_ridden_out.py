@@ -1,10 +1,6 @@
-"""The manual says that the default of 10 attempts "rides out about 30 s". The pauses add up to 32.7
-s, but each is cut to between half and all of its length, so they last 24.5 s on average and may
-last 17. Of six exports that meet a bucket which answers 503 for 27 s, most give up before it is
-back. With --control the outage takes 12 s.
+"""Six exports each ride out a bucket that answers 503 for 27 s (docs/object-storage.md). With
+--control the outage takes 12 s.
 """
-
-# Open: the pauses are shortened at random.
 
 import subprocess
 import tempfile

@@ -1,10 +1,6 @@
-"""A gated follower reads its export from a bucket that has stopped answering.
-`follow(promoted=True, timeout=3)` then neither returns nor raises for over ten minutes: 627 s when
-it was waited for. close() on a follower that is serving hangs too. With --control the bucket
-answers.
+"""While the bucket of its export is silent, a gated follower keeps its timeout, and can be closed
+(docs/object-storage.md). With --control the bucket answers.
 """
-
-# Open: a request to a bucket hears no timeout.
 
 import os
 import subprocess

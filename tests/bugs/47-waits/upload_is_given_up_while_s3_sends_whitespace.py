@@ -1,12 +1,6 @@
-"""S3 documents that CompleteMultipartUpload "could take several minutes", during which it answers
-200 and "periodically sends white space characters to keep the connection from timing out". The
-relay does that for 80 s, with a space every 5 s, and finishes the upload then. The client hangs up
-after 60 s, because spaces come at less than a byte a second, and starts again, so that it never
-sees a result. `export` or `checkpoint` fails after ten such attempts. The script stops at the first
-that is cut off. With --control the completion takes 20 s.
+"""An export succeeds though the bucket takes 80 s to complete it, and meanwhile sends only a space
+every 5 s, as S3 may (docs/object-storage.md). With --control the completion takes 20 s.
 """
-
-# Open: a slow answer counts as silence.
 
 import subprocess
 import tempfile
