@@ -3,6 +3,8 @@
 import multiprocessing
 import os
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from clusters import start_python
@@ -96,6 +98,53 @@ def test_an_error_comes_in_its_turn_and_loses_no_row(cluster, tmp_path, fail, er
         train(worker)
     assert seen == list(range(50))
     assert trained(cluster, "p", tmp_path / "a.parquet", 10) == list(range(50, 100))
+
+
+class BadRow(Exception):
+    def __init__(self, row, cause):
+        super().__init__(f"row {row} has {cause}")
+        self.row = row
+
+
+def test_an_error_keeps_its_class_and_text_or_else_its_name(cluster, tmp_path):
+    class Local(Exception):
+        pass
+
+    def train(error):
+        batches(cluster, "p", tmp_path / "a.parquet", 10, transform=lambda _: raises(error)())
+
+    write(tmp_path / "a.parquet", 0, 10)
+    with pytest.raises(BadRow, match=r"^row 5 has no price$") as caught:
+        train(BadRow(5, "no price"))
+    assert caught.value.row == 5
+    assert "in fail" in str(caught.value.__cause__)
+    with pytest.raises(RuntimeError, match="Local: no price"):
+        train(Local("no price"))
+
+
+def test_processes_that_are_slow_to_begin_get_no_worker_declared_dead(up, tmp_path):
+    cluster = up(patient=True, shards=1, replicas=1, mode=1)
+    write(tmp_path / "a.parquet", 0, 30)
+    loaded = []
+
+    def load_a_vocabulary(batch):
+        if not loaded:
+            time.sleep(4)
+            loaded.append(True)
+        return ids_of(batch)
+
+    def hurry(worker):
+        for step in worker.steps():
+            if slow.done():
+                return
+            step.push()
+
+    with cluster.connect("quick") as quick, ThreadPoolExecutor() as pool:
+        options = {"transform": load_a_vocabulary, "processes": 2}
+        slow = pool.submit(batches, cluster, "p", tmp_path / "a.parquet", 10, **options)
+        hurry(quick)
+    # A step that was given up would come twice.
+    assert [id for ids in slow.result() for id in ids] == list(range(30))
 
 
 def test_a_process_that_dies_is_named(cluster, tmp_path):

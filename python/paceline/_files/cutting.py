@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import Any
 
+from paceline._errands import Patience
 from paceline._files.data_file import Changed, DataFile, Unusable, Unverified, describe
 from paceline._files.pieces import Opened, Pieces, Stretch
 from paceline._files.source import Part, Source
@@ -53,8 +54,9 @@ class _Span(Enum):
 
 
 class Cutter:
-    def __init__(self, source: Source, batch: int, seed: int | None) -> None:
-        self._source, self._batch, self._pieces = source, batch, Pieces(seed)
+    def __init__(self, source: Source, batch: int, seed: int | None, patience: Patience) -> None:
+        self._source, self._batch, self._patience = source, batch, patience
+        self._pieces = Pieces(seed, patience)
         self._opened: dict[Part, Opened | str] = {}  # Or why it cannot be.
 
     def cut(self, step: Step, skip: int = 0) -> Cut:
@@ -153,7 +155,8 @@ class Cutter:
             return part.refusal or _UNSEEN
         while part not in self._opened:
             try:
-                self._opened[part] = Opened(part, self._source.open(part))
+                file = self._patience.call(part.shown, self._source.open, part)
+                self._opened[part] = Opened(part, file)
             except Changed:
                 continue
             except Unverified:

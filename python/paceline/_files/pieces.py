@@ -4,7 +4,7 @@ import bisect
 import hashlib
 import itertools
 from collections.abc import Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -12,6 +12,7 @@ from weakref import WeakKeyDictionary
 import numpy as np
 from numpy.typing import NDArray
 
+from paceline._errands import Errands, Patience
 from paceline._files.data_file import Changed, DataFile
 from paceline._files.source import Part
 
@@ -44,12 +45,11 @@ class Stretch:
 
 
 class Pieces:
-    def __init__(self, seed: int | None) -> None:
-        self._seed = seed
+    def __init__(self, seed: int | None, patience: Patience) -> None:
+        self._seed, self._patience = seed, patience
         self._layouts = WeakKeyDictionary[Opened, tuple[list[int], list[int]]]()
-        self._decoded: dict[tuple[Opened, int], Future[Any]] = {}
+        self._thread = Errands("paceline-files")
         self._latest: DataFile | None = None  # The one that was read last.
-        self._thread: ThreadPoolExecutor | None = None
 
     def stretches(self, opened: Opened, begin: int, end: int) -> Iterator[Stretch]:
         """Cuts the file's items [begin, end) where its pieces end."""
@@ -62,30 +62,22 @@ class Pieces:
 
     def examples(self, stretch: Stretch) -> Any:
         """All those of its piece. Raises Unusable, OSError or Changed if the file is at fault."""
+        self._patience.wait(self._start(stretch), stretch.opened.part.shown)
         try:
             return self._start(stretch).result()
         except Exception:
-            del self._decoded[stretch.key]
+            del self._thread.running[stretch.key]
             raise
 
     def keep_only(self, stretches: Iterable[Stretch]) -> None:
         """Starts decoding these pieces, and forgets the others."""
-        kept = {stretch.key: self._start(stretch) for stretch in stretches}
-        for key in self._decoded.keys() - kept.keys():
-            self._decoded.pop(key).cancel()
+        self._thread.keep_only(map(self._start, stretches))
 
     def close(self) -> None:
-        self.keep_only(())
-        if self._thread is not None:
-            self._thread.shutdown()
-        self._thread = None
-        self._turn_to(None)
+        self._thread.close(lambda: self._turn_to(None))
 
     def _start(self, stretch: Stretch) -> Future[Any]:
-        if stretch.key not in self._decoded:
-            self._thread = self._thread or ThreadPoolExecutor(1, "paceline-files")
-            self._decoded[stretch.key] = self._thread.submit(self._decode, *stretch.key)
-        return self._decoded[stretch.key]
+        return self._thread.start(stretch.key, self._decode, *stretch.key)
 
     def _turn_to(self, file: DataFile | None) -> None:
         if self._latest is not None and self._latest is not file:

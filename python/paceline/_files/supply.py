@@ -10,6 +10,7 @@ from contextlib import AbstractContextManager, ExitStack
 from functools import partial
 from typing import Protocol
 
+from paceline._errands import LEAST_SECONDS, Patience
 from paceline._errors import InvalidArgument, Unavailable
 from paceline._files.options import FilePass
 from paceline._files.source import Source
@@ -18,12 +19,11 @@ from paceline._files.survey import Exchange, Findings, Survey
 _POLL_SECONDS = 0.5
 _PEEK_SECONDS = 0.1
 _SHARE_OF_TIME_TO_LOOK = 0.2  # While it waits. Listing a large folder takes seconds.
+_LONGEST_NAP = 60.0
 _SHARE_OF_WAIT_UNSEEN = 0.1
 # A worker keeps its clock for so long, and starts with no less than all the files. So with little
 # data, lockstep's rounds and a pass's size do not depend on how fast it is hashed.
 _SECONDS_TO_HOLD_THE_CLOCK = 2.0
-# A survey outlives the loop's timeout, or one below a commit's time would never let it end.
-_LEAST_SECONDS_FOR_AN_ANSWER = 1.0
 _TO_DECIDE = ". `paceline admit {0} FILE` trains it, and `paceline retire {0} FILE` gives it up"
 
 
@@ -62,9 +62,10 @@ class _InTurn:
 
 class Supply:
     def __init__(
-        self, options: FilePass, source: Source, worker: Member, timeout: float | None
+        self, options: FilePass, source: Source, worker: Member, patience: Patience
     ) -> None:
-        self._options, self._source, self._worker, self._timeout = options, source, worker, timeout
+        self._options, self._source, self._worker = options, source, worker
+        self._patience, self._timeout = patience, patience.timeout
         self._survey: Survey | None = None
         self._halt: weakref.finalize[[], Supply] | None = None
         self._look_seconds = 0.0
@@ -96,7 +97,7 @@ class Supply:
         earlier = self._survey
         self.close()
         began = time.monotonic()
-        has_changed = self._source.look()
+        has_changed = self._patience.call(f"a listing of {self._source.place}", self._source.look)
         self._look_seconds = time.monotonic() - began
         for path, cause in self._source.troubles.items():
             self.name_bad(path, cause)
@@ -104,27 +105,21 @@ class Supply:
             self._survey = earlier
             return
         name, worker = self._options.name, self._worker
-        timeout = self._timeout
-        if timeout is not None:
-            timeout = max(timeout, _LEAST_SECONDS_FOR_AN_ANSWER)
-        exchange = partial(worker._survey, name, self._source.fingerprint, timeout)
+        exchange = partial(worker._survey, name, self._source.fingerprint, self._patience.seconds)
         survey = Survey(_InTurn(exchange), lambda: worker.rolled_back_at, rollback, lost)
         survey.start(self._source.survey)
         # A loop that is left by `break` is only dropped.
         self._survey, self._halt, self._names_read = survey, weakref.finalize(self, survey.halt), 0
 
-    def await_items(self, beyond: int = -1, whole_survey: bool = False) -> None:
+    def await_items(self, beyond: int = -1, whole_survey: bool = False, idle: bool = False) -> None:
         """Until the pass has unsaved items and over `beyond` in all, or no more are coming.
 
         Raises Unavailable at the loop's timeout, and the survey goes on. A file's rest is no
-        part of that time.
+        part of that time. In an `idle` loop, only the survey's silences are.
         """
-        self._await_items(beyond, whole_survey, self._timeout)
-
-    def _await_items(self, beyond: int, whole_survey: bool, timeout: float | None) -> None:
-        patience = math.inf if timeout is None else timeout
-        deadline = time.monotonic() + patience
-        late_at, is_paused = time.monotonic() + _SECONDS_TO_HOLD_THE_CLOCK, False
+        patience = math.inf if idle or self._timeout is None else self._timeout
+        deadline = (began := time.monotonic()) + patience
+        late_at, is_paused = began + _SECONDS_TO_HOLD_THE_CLOCK, False
         with ExitStack() as pause:
             while not self._worker.stopped:
                 if not self.is_current:
@@ -134,7 +129,8 @@ class Supply:
                 assert survey is not None
                 has_ended = survey.has_ended(min(_PEEK_SECONDS, deadline - time.monotonic()))
                 self.check()
-                is_overdue = time.monotonic() > deadline
+                silent_until = max(began, survey.heard_at) + self._patience.seconds + LEAST_SECONDS
+                is_overdue = time.monotonic() > min(deadline, silent_until)
                 is_late = time.monotonic() > late_at
                 findings = survey.peek() if is_late and not has_ended else survey.findings
                 has_items = findings.unsaved > 0 and findings.items > beyond
@@ -157,7 +153,9 @@ class Supply:
                     is_paused = True
                 if has_ended:
                     self._tell_of_wait()
-                    self._look_again()
+                    self._nap()
+                    self.look(only_if_changed=True)
+                    self.peek()
                     deadline = time.monotonic() + patience
 
     def await_news(self, items: int, rest: int = 0) -> bool:
@@ -175,7 +173,7 @@ class Supply:
                     self.look(only_if_changed=True)
                     looked_at = now
                 self.peek()
-                self._await_items(beyond=-1, whole_survey=False, timeout=None)
+                self.await_items(idle=True)
                 if self.has_more_than(items, rest):
                     return True
         return False
@@ -224,12 +222,8 @@ class Supply:
         self._survey = self._halt = None
 
     def _nap(self) -> None:
-        time.sleep(max(_POLL_SECONDS, self._look_seconds / _SHARE_OF_TIME_TO_LOOK))
-
-    def _look_again(self) -> None:
-        self._nap()
-        self.look(only_if_changed=True)
-        self.peek()
+        seconds = min(self._look_seconds / _SHARE_OF_TIME_TO_LOOK, _LONGEST_NAP)
+        self._patience.sleep(max(_POLL_SECONDS, seconds))
 
     def _tell_of_wait(self) -> None:
         if not self._has_told_of_wait:

@@ -7,6 +7,7 @@ import base64
 import json
 import os
 import threading
+import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -81,9 +82,7 @@ class Findings:
     has_set_aside: bool = False
     named: list[Named] = field(default_factory=list)
     grown: list[Message] = field(default_factory=list)
-    largest: Message = field(
-        default_factory=dict
-    )  # An unfinished part's details, with its "items".
+    largest: Message = field(default_factory=dict)  # An unfinished part's details and "items".
 
     @staticmethod
     def parse(answer: Message) -> "Findings":
@@ -123,6 +122,7 @@ class Survey:
         self.is_urgent = False  # The loop has no items to train.
         self.error: BaseException | None = None
         self.first_version = 0  # Of the job, when it began.
+        self.heard_at = time.monotonic()  # The latest sign that its work goes on.
         self._named_after = 0
         self._most_open_parts = _MOST_OPEN_PARTS
         self._halted = threading.Event()
@@ -134,10 +134,8 @@ class Survey:
         def run() -> None:
             try:
                 work(self)
-            except Halted:
-                pass
             except BaseException as error:
-                self.error = error
+                self.error = None if isinstance(error, Halted) else error
 
         self._thread = threading.Thread(target=run, name="paceline-survey", daemon=True)
         self._thread.start()
@@ -205,6 +203,7 @@ class Survey:
 
     def check(self) -> None:
         """Raises Halted if it is. Long work must call this often."""
+        self.heard_at = time.monotonic()
         if self._halted.is_set() or self._latest_rollback() != self.rolled_back_at:
             raise Halted
 
@@ -219,8 +218,7 @@ class Survey:
             self.peek()
 
     def _send(self, request: Message) -> Message:
-        answer: Message = json.loads(self._exchange(json.dumps(request)))
-        return answer
+        return dict(json.loads(self._exchange(json.dumps(request))))
 
     def _note(self, answer: Message) -> Findings:
         findings = Findings.parse(answer)

@@ -3,85 +3,83 @@
 The pass counts only what a step takes, so a result that is never used costs nothing but its time.
 """
 
-import multiprocessing
-import os
-import pickle
-import signal
-import sys
-import threading
-from collections.abc import Callable, Hashable
-from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
-from concurrent.futures.process import BrokenProcessPool
+from collections.abc import Callable
+from concurrent.futures import Future, wait
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
-import numpy as np
-
+from paceline._errands import Errands, Patience
 from paceline._errors import Error
 from paceline._files.parquet import arrow
+from paceline._forks import Died, Forks
 from paceline._loads import Batch
 
-_transform: Callable[[Any], Any]  # In each of those processes.
+_WHAT = "a process of transform="
+_SECONDS_TO_BEGIN = 0.25  # Within a step. Others may give that up after twice as long.
 
 
 class Transforms:
-    def __init__(self, transform: Callable[[Any], Any], processes: int) -> None:
-        self._transform, self._processes = transform, processes
-        self._pools: tuple[ThreadPoolExecutor, ProcessPoolExecutor] | None = None
-        self._running: dict[Hashable, Future[Any]] = {}
+    def __init__(self, transform: Callable[[Any], Any], processes: int, patience: Patience) -> None:
+        self._transform, self._processes, self._patience = transform, processes, patience
+        self._threads = Errands("paceline-transform", processes)
+        self._forks: Forks | None = None
+        self._is_new = False
 
     def open(self) -> None:
         """Between steps: a large process may take a second to fork, and a slow step is given up."""
-        if self._pools is not None:
+        if self._forks is not None:
             return
         # pyarrow imports pandas at its first conversion, in half a second. Each new process would
         # do that within a step. If either is missing or broken, a transform that needs it says so.
         with suppress(Exception):
             arrow().array([0]).to_numpy()
-        # They are forked, as a DataLoader's are, so the function may be a closure.
-        context = multiprocessing.get_context("fork")
-        pool = ProcessPoolExecutor(self._processes, context, _begin, (self._transform,))
-        pool.submit(int).result()  # It forks at its first task.
-        self._pools = ThreadPoolExecutor(self._processes, "paceline-transform"), pool
+        self._forks, self._is_new = Forks(self._processes, partial(_run, self._transform)), True
 
     def keep_only(self, batches: list[Batch]) -> None:
         """Starts on these, in their order, and forgets the others."""
-        kept = {batch.key: self._start(batch) for batch in batches}
-        for key in self._running.keys() - kept.keys():
-            self._running.pop(key).cancel()
+        self._threads.keep_only(map(self._start, batches))
 
-    def result(self, batch: Batch) -> Batch:
-        return batch._replace(data=self._start(batch).result())
+    def is_slow_to_begin(self, batch: Batch) -> bool:
+        """Asked of new processes once. They may have to import or load what the transform needs."""
+        is_new, self._is_new = self._is_new, False
+        if not is_new or wait([self._start(batch)], _SECONDS_TO_BEGIN).done:
+            return False
+        for spare in range(
+            len(self._threads.running), self._processes
+        ):  # They take batches in turn.
+            self._start(batch._replace(key=spare))
+        return True
+
+    def await_first_batches(self) -> None:
+        for future in list(self._threads.running.values())[: self._processes]:
+            self._patience.wait(future, _WHAT)
+
+    def result(self, batch: Batch) -> Batch | None:
+        """None if it has failed."""
+        self._patience.wait(future := self._start(batch), _WHAT)
+        return None if future.exception() else batch._replace(data=future.result())
 
     def take(self, batch: Batch) -> Batch:
         """The loop may change what it gets, so a batch that comes again is made again."""
-        result = self.result(batch)
-        del self._running[batch.key]
-        return result
-
-    def has_failed(self, batch: Batch) -> bool:
-        return self._start(batch).exception() is not None
+        self._patience.wait(self._start(batch), _WHAT)
+        try:
+            return batch._replace(data=self._threads.running.pop(batch.key).result())
+        except Died as error:
+            self.close()
+            raise Error(f"{_WHAT} has died, perhaps out of memory") from error
 
     def close(self) -> None:
-        self.keep_only([])
-        for pool in self._pools or ():
-            pool.shutdown(wait=False)
-        self._pools = None
+        self._threads.close()
+        if self._forks is not None:
+            self._forks.close()
+        self._forks = None
 
     def _start(self, batch: Batch) -> Future[Any]:
-        assert self._pools is not None
-        if batch.key not in self._running:
-            threads, pool = self._pools
-            self._running[batch.key] = threads.submit(_carry, pool, batch.data)
-        return self._running[batch.key]
-
-
-def _carry(pool: ProcessPoolExecutor, data: Any) -> Any:
-    """In a thread, since copying a large batch there and back takes milliseconds."""
-    try:
-        return pickle.loads(pool.submit(_run, _packed(data)).result())
-    except BrokenProcessPool as error:
-        raise Error("a process of transform= has died, perhaps out of memory") from error
+        """In a thread, since copying a large batch there and back takes milliseconds."""
+        forks = self._forks
+        assert forks is not None
+        return self._threads.start(batch.key, lambda: forks.apply(_packed(batch.data)))
 
 
 def _packed(data: Any) -> list[str] | bytes:
@@ -94,29 +92,9 @@ def _packed(data: Any) -> list[str] | bytes:
     return bytes(sink.getvalue())
 
 
-def _begin(transform: Callable[[Any], Any]) -> None:
-    global _transform
-    _transform = transform
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the loop.
-    np.random.seed()  # Or all processes would draw the same numbers.
-    if torch := sys.modules.get("torch"):
-        torch.set_num_threads(1)  # The parent's threads are not here.
-        torch.default_generator.seed()
-    threading.Thread(target=_end_with_parent, daemon=True).start()
-
-
-def _end_with_parent() -> None:
-    parent = multiprocessing.parent_process()
-    assert parent is not None
-    parent.join()
-    os._exit(1)
-
-
-def _run(packed: list[str] | bytes) -> bytes:
+def _run(transform: Callable[[Any], Any], packed: list[str] | bytes) -> Any:
     data = packed if isinstance(packed, list) else arrow().ipc.open_stream(packed).read_all()
     try:
-        result = _transform(data)
+        return transform(data)
     except StopIteration as error:  # It would end the loop in silence.
         raise RuntimeError("transform= has raised StopIteration") from error
-    # The pool's own pickling would put tensors in shared memory, which a kill leaves behind.
-    return pickle.dumps(result, pickle.HIGHEST_PROTOCOL)

@@ -1,14 +1,6 @@
-"""A process of `transform=` is killed while it hands back a batch, and its worker hangs for good.
-
-The kernel's OOM killer is likeliest to strike just then, since the process holds the result and its
-pickle. At any other moment the loop raises "a process of transform= has died". Here it raises
-nothing, logs nothing, and ignores its `timeout=`. The process stays up, so no supervisor restarts
-it, and if it is rank 0 the others wait for it at their next verdict. A kill at a random moment hung
-one loop in eight, with batches of 2 MB and four processes. This script picks the moment: it kills a
-process that is writing to its pipe. The control kills one that is not.
+"""A process of `transform=` that is killed while it hands back a batch ends the loop with an error
+(docs/data.md). The control kills one that is not writing to its pipe.
 """
-
-# Open: the pool waits for the rest of a message.
 
 import os
 import signal

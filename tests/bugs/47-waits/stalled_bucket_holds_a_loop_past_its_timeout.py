@@ -1,12 +1,6 @@
-"""A bucket that stops answering holds a loop for ten minutes, whatever its timeout, and in silence.
-
-A loop with timeout=2 and wait=math.inf watches a folder in S3. The server then stalls, as behind a
-cut link. The loop neither raises Unavailable nor logs what it waits for, and stop_job() does not
-end it. It is still there after 75 s. Each request takes botocore's 60 s ten times over, where the
-manual says that the attempts ride out about 30 s. --control does not stall the server.
+"""A loop that watches a bucket keeps its timeout when that stops answering (docs/data.md).
+--control does not stall the server.
 """
-
-# Open: the loop's own thread lists the bucket.
 
 import io
 import math

@@ -1,13 +1,6 @@
-"""An error of transform= is lost, and comes early as "a process has died, perhaps out of memory".
-
-The transform raises the script's own exception, whose __init__ takes two arguments, for the sixth
-batch. The loop gets neither it nor its text. It is told that a process has died, which none has,
-and at an earlier, sound batch. A script that catches the error and goes on gets that for every
-later batch. A DataLoader's workers pass on the text and traceback of such an exception. --control
-raises a ValueError.
+"""An error of transform= comes with its text when its batch is due, also if its class takes two
+arguments (docs/data.md). --control raises a ValueError.
 """
-
-# Open: an error that cannot be unpickled breaks the pool.
 
 import time
 import traceback
