@@ -1,7 +1,11 @@
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/escaping.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <climits>
 
 #include "client/catalog.h"
 #include "client/observer_state.h"
@@ -16,6 +20,12 @@ namespace {
 
 // After this a hold is left to lapse.
 constexpr Duration kReleaseTimeout = 1s;
+
+std::string ThisProcess() {
+  std::array<char, HOST_NAME_MAX + 1> host{};
+  gethostname(host.data(), host.size() - 1);
+  return fmt::format("process {} on {}", getpid(), absl::CHexEscape(host.data()));
+}
 
 pb::Command PinCommand(uint64_t hold, bool release) {
   pb::Command command;
@@ -122,6 +132,7 @@ std::shared_ptr<Snapshot::State> TakeSnapshot(std::shared_ptr<Observer::State> o
                                               const pb::PinRequest& request, Deadline deadline) {
   pb::Command command;
   *command.mutable_pin() = request;
+  if (!request.follower()) command.mutable_pin()->set_holder(ThisProcess());
   // Made first, so that a hold which comes after the timeout is released too.
   auto snapshot = std::make_shared<Snapshot::State>();
   snapshot->observer = std::move(observer);

@@ -208,8 +208,10 @@ def test_snapshots_followers_and_old_credentials_carry_on(patient, tmp_path):
             assert all(map(is_running, old))
             assert (snapshot.read({"t": KEYS}, timeout=60)["t"] == 1).all()
             assert sorted(snapshot.keys("t", timeout=60)) == list(KEYS)
-            with pytest.raises(paceline.Error, match="--drop-snapshots"):
+            holder = f"process {os.getpid()} on "
+            with pytest.raises(paceline.Error, match=f"--drop-snapshots.*{holder}"):
                 paceline.reshard(4, job)
+            assert any(holder in warning for warning in cluster.status()["warnings"])
             follower.wait(timeout=60)
             assert (follower.latest().read({"t": KEYS})["t"] == 2).all()
             assert (served.read({"t": KEYS})["t"] == 1).all()
@@ -222,6 +224,31 @@ def test_snapshots_followers_and_old_credentials_carry_on(patient, tmp_path):
     paceline.export(tmp_path / "next.safetensors", job, since=tmp_path / "first.safetensors")
     paceline.restore(tmp_path / "saved", job, replace=True, undo_ended=True)
     assert (cluster.observe("t", KEYS) == 1).all()
+
+
+HOLDER = """
+import time, paceline
+snapshot = paceline.observe().snapshot()
+print(flush=True)
+time.sleep(300)
+"""
+
+
+def test_a_killed_holders_snapshot_lapses_while_the_job_idles_and_a_live_ones_lasts(patient):
+    cluster = patient(shards=1, replicas=1)
+    with cluster.connect("w") as worker:
+        worker.assign({worker.dense("t", 1): [1]})
+    with cluster.python("-c", HOLDER) as holder:
+        holder.stdout.readline()
+        holder.kill()
+    with paceline.observe(cluster.job).snapshot() as kept:
+        eventually(lambda: move_within(cluster.job, 2, seconds=3))
+        assert f"process {holder.pid} on " in str(cluster.status()["warnings"])
+        deadline = time.monotonic() + 150  # With only the other's renewals, it would take 240 s.
+        while f"process {holder.pid} on " in str(cluster.status()["warnings"]):
+            assert time.monotonic() < deadline
+            time.sleep(2)
+        assert kept.read({"t": None}, timeout=60)["t"] == 1
 
 
 def move_within(job, count, seconds):

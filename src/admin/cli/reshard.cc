@@ -105,7 +105,8 @@ class Reshard {
     if (status_.former_snapshots() > 0 && !options_.drop_snapshots) {
       throw InvalidArgument(
           "snapshots from before the last reshard are still open, and would be lost. Close them, "
-          "or give --drop-snapshots");
+          "or give --drop-snapshots. " +
+          Holders());
     }
     if (job_.IsLocal()) Edit([&] { Cluster().RemoveRetired(/*running_too=*/true); });
     Edit([&] { job_.next_layout == 0 ? AddServers() : RequireSameServers(); });
@@ -157,10 +158,16 @@ class Reshard {
     fmt::print(stderr, "Resharding: {}\n", progress);
   }
 
+  std::string Holders() const {
+    return fmt::format("They are held by {}. Those of a process that has ended go within a minute",
+                       fmt::join(status_.former_holders(), ", "));
+  }
+
   // False if snapshots still need them.
   bool RemoveOldServers() {
     const auto are_unused = [&] {
-      return connection_.FetchStatus(timeout()).former_snapshots() == 0;
+      status_ = connection_.FetchStatus(timeout());
+      return status_.former_snapshots() == 0;
     };
     const bool removes = options_.drop_snapshots || status_.former_snapshots() == 0 ||
                          PollUntil(are_unused, timeout());
@@ -202,8 +209,8 @@ class Reshard {
     if (!has_removed) {
       fmt::print(stderr,
                  "Snapshots from before the reshard are still open, and need the old servers. Once "
-                 "they are closed, run `paceline reshard {}` again.\n",
-                 shards);
+                 "they are closed, run `paceline reshard {}` again. {}.\n",
+                 shards, Holders());
     }
     if (!job_.IsLocal() && has_dropped_servers_ && !options_.json) {
       fmt::print(

@@ -1,19 +1,6 @@
-"""A process that calls `train(day)` again and again leaks a copy of the rows on every replica each
-time.
-
-`train` is written as in docs/data.md: it connects in a `with`, makes the model and its optimizer,
-trains, and here returns a held-out score. When it has returned, the script holds nothing. But the
-model, its optimizer and its connections are never freed, also by `gc.collect()`. The version at
-which the model was last read stays pinned, and a thread renews that pin for as long as the process
-lives. So each replica keeps the old value of every row that is trained later, once for each day
-gone by: a table of 24 MB takes a replica from 85 MB to 596 MB in twenty days. It levels off only
-just below `memory_mb`, where the oldest pins seem to be given up. These pins are not among the 16
-that a job keeps at most, and `status` shows none of them. While the process lives, a reshard cannot
-delete its old servers either. The trainer keeps each day's model and two threads too. A scheduler's
-long-lived process, a sweep or a notebook all do this. The control does not score after the loop.
+"""A process that trains and scores day after day frees each day's model and snapshot, so that the
+replicas do not grow (docs/data.md). The control does not score after the loop.
 """
-
-# Open: a model's hooks keep it, and its snapshot, alive.
 
 import gc
 from pathlib import Path

@@ -1,17 +1,6 @@
-"""After a PyTorch worker has ended well, a reshard never deletes its old servers while the job
-idles.
-
-The worker is the tutorial's: it trains, scores a held-out batch, leaves `with paceline.connect()`
-and exits with 0. Nobody opens a snapshot, and no client is left. `paceline reshard` then waits its
-whole timeout, keeps all old servers running, and says that snapshots "are still open". The manual's
-remedy, to close them and run the command again, cannot be followed, and the message is the same
-after any time. A further reshard is refused. Neither `status` nor `events` says whose snapshot it
-is. It goes only after a minute of training, or with `--drop-snapshots`, which would also end real
-ones. The pause between two days is just when an operator would reshard. In the control, the worker
-does not score.
+"""A PyTorch worker that has scored and ended keeps no old servers of a reshard, though the job
+idles (docs/resharding.md). In the control, the worker does not score.
 """
-
-# Open: a snapshot lapses only in rounds.
 
 import json
 import subprocess

@@ -21,6 +21,9 @@ bool RoundIsDue(const Ledger& ledger, const ClientRoster& clients, const Quorum&
 bool FollowersNeedRound(const Ledger& ledger, const ClientRoster& clients, Duration pace,
                         Duration since_steps);
 
+// Leases run out only in rounds, so a job that idles needs some while a holder is absent.
+bool LeasesNeedRound(const Ledger& ledger, const ClientRoster& clients, Duration since_round);
+
 // Everything that the ledger can take next, without the round's identity.
 pb::Manifest DraftManifest(const Ledger& ledger, ClientRoster& clients, bool with_steps);
 

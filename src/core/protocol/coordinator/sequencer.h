@@ -121,6 +121,7 @@ class Sequencer {
   Time unavailable_at_;
   Time instalment_at_;
   Time next_review_;
+  bool leases_need_round_ = false;
   Stamp announced_epoch_ = 0;
 };
 

@@ -1,9 +1,35 @@
 #include "core/protocol/ledger/describe.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+
 #include "core/protocol/ledger/named_files.h"
 #include "core/protocol/ledger/tables.h"
 
 namespace paceline {
+namespace {
+
+constexpr int kHoldersNamed = 8;
+
+void DescribeFormerSnapshots(const pb::LedgerState& state, pb::Status& status) {
+  for (const pb::Pin& pin : state.pins().pins()) {
+    if (pin.version() > state.resharded_at()) continue;
+    status.set_former_snapshots(status.former_snapshots() + pin.holds_size());
+    for (const pb::Pin::Hold& hold : pin.holds()) {
+      const std::string holder = hold.holder().empty() ? "an unknown process" : hold.holder();
+      if (status.former_holders_size() < kHoldersNamed &&
+          std::ranges::count(status.former_holders(), holder) == 0)
+        status.add_former_holders(holder);
+    }
+  }
+  if (status.former_snapshots() == 0) return;
+  status.add_warnings(
+      fmt::format("the servers from before the reshard are still needed, for snapshots of {}",
+                  fmt::join(status.former_holders(), ", ")));
+}
+
+}  // namespace
 
 void DescribeLedger(const pb::LedgerState& state, pb::Status& status) {
   status.set_version(state.version());
@@ -17,10 +43,7 @@ void DescribeLedger(const pb::LedgerState& state, pb::Status& status) {
   if (state.has_resharding()) *status.mutable_resharding() = state.resharding();
   status.set_reshard_failure(state.reshard_failure());
   status.set_abandoned_layout(state.abandoned_layout());
-  for (const pb::Pin& pin : state.pins().pins()) {
-    if (pin.version() <= state.resharded_at())
-      status.set_former_snapshots(status.former_snapshots() + pin.holds_size());
-  }
+  DescribeFormerSnapshots(state, status);
   for (const pb::TableRecord& table : state.tables()) {
     if (!IsDropped(table)) *status.add_tables() = table;
   }

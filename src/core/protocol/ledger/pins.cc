@@ -15,6 +15,7 @@ constexpr int kPinsBeforeSharing = kMaxPins * 3 / 4;
 // From this many on, followers that rest move together to free a version.
 constexpr int kPinsOfRestingFollowers = kMaxPins / 2;
 constexpr int64_t kLongestCountedGapMillis = kPinLease.count() / 12;
+constexpr size_t kLongestHolder = 96;
 
 template <typename Repeated, typename Test>
 void EraseIf(Repeated& items, const Test& test) {
@@ -91,6 +92,7 @@ Version Take(pb::Pins& pins, const pb::PinRequest& request, PinAsker asker, pb::
   hold.set_sequence(asker.sequence);
   hold.set_follower(request.follower());
   hold.set_of_worker(request.of_worker());
+  if (request.holder().size() <= kLongestHolder) hold.set_holder(request.holder());
   hold.set_lapses(pins.millis() + kPinLease.count());
   return pin.version();
 }
