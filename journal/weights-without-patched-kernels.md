@@ -38,7 +38,7 @@ The fallback does what the subclass does: it loads a trainer's weights, and refu
 calls, on buffers too, and any use raises. The whole model's `state_dict()` stays a call of its own: it is always of one version, so to refuse it buys nothing.
 Two served models may share a part. The one that takes the trap over from the other loads its version again.
 
-The trap is the process's, since a call may run its parts in other threads. So a stray use of a part is not refused while another thread is in a call.
+The trap is the process's, since a call may run its parts in other threads. So a stray use of a part is [not always refused](bugs/stray_use_of_a_part_beside_a_call_is_not_refused.md) while another thread is in a call.
 
 The main thread's CPU, for five small layers (ten tensors), on a busy machine. One or two runs each:
 

@@ -1,10 +1,10 @@
 """While one thread calls a served model, another uses one of its parts outside any snapshot. That
-must raise, since the version may change under it. In the control, no call is under way.
+must raise, since its next use may have another version. In the control, no call is under way.
 
 Promise: docs/pytorch.md, rule 9
 Kind: wrong answer
 """
-# Open: a call may run its parts in other threads, so the guard is lifted for the whole process.
+# Open: a call may run its parts in other threads, and only the main thread is known to be none.
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -38,7 +38,7 @@ def main(job, scratch, control):
             pool.submit(served)
             verdict.need(has_begun.wait(60), "the call begins")
         try:
-            served.top(torch.ones(1))
+            pool.submit(served.top, torch.ones(1)).result()
         except paceline.Error as error:
             verdict.need("snapshot" in str(error), "the error says what to write")
             return False
