@@ -33,22 +33,45 @@ bool MayBeUnit(std::string_view cell) {
 
 using Table = std::vector<std::vector<std::string>>;
 
-// Whether the first row alone has a word in every feature that no other row has there. Among so
-// many rows, that is seldom by chance.
-bool StandsAlone(const Table& table, const std::vector<Column>& columns) {
-  constexpr size_t kFewestRows = 20;
+// Ids of one column have the same letters around their digits, or the same length.
+std::vector<std::string> FormsOf(const std::string& cell) {
+  std::string letters = cell;
+  if (std::erase_if(letters, absl::ascii_isdigit) == 0) return {cell};
+  return {"\n" + letters, fmt::format("\n{}", cell.size())};
+}
+
+// For each row, whether one of its features has a trait that another row's has too.
+template <typename Traits>
+std::vector<bool> AreLikeAnother(const Table& table, const std::vector<Column>& columns,
+                                 const Traits& traits_of) {
   std::vector<bool> is_like_another(table.size());
   for (size_t i = 0; i < columns.size(); ++i) {
     if (!columns[i].IsFeature()) continue;
-    if (columns[i].kept || std::ranges::none_of(table[0][i], absl::ascii_isalpha)) return false;
-    std::map<std::string_view, int> counts;
-    for (const auto& row : table) ++counts[row[i]];
+    std::map<std::string, size_t> first_with;
     for (size_t at = 0; at < table.size(); ++at) {
-      if (counts[table[at][i]] > 1) is_like_another[at] = true;
+      for (std::string& trait : traits_of(table[at][i])) {
+        const auto [first, is_new] = first_with.emplace(std::move(trait), at);
+        if (!is_new) is_like_another[at] = is_like_another[first->second] = true;
+      }
     }
   }
-  return table.size() >= kFewestRows && !is_like_another[0] &&
-         std::ranges::count(is_like_another, false) == 1;
+  return is_like_another;
+}
+
+// Whether the first row has a word in every feature, and it alone is like no other row. Among many
+// rows, it is enough that it alone shares no value.
+bool StandsAlone(const Table& table, const std::vector<Column>& columns) {
+  constexpr size_t kManyRows = 20;
+  for (size_t i = 0; i < columns.size(); ++i) {
+    if (!columns[i].IsFeature()) continue;
+    if (columns[i].kept || std::ranges::none_of(table[0][i], absl::ascii_isalpha)) return false;
+  }
+  const auto is_only_first = [](const std::vector<bool>& is_like) {
+    return !is_like[0] && std::ranges::count(is_like, false) == 1;
+  };
+  if (table.size() > 1 && is_only_first(AreLikeAnother(table, columns, FormsOf))) return true;
+  const auto itself = [](const std::string& cell) { return std::vector{cell}; };
+  return table.size() >= kManyRows && is_only_first(AreLikeAnother(table, columns, itself));
 }
 
 }  // namespace
@@ -100,7 +123,7 @@ void StrayLines::NoteFirstRows(std::span<const std::string> rows, char separator
   }
   if (unit.empty() && !has_header_ && !first_recurs && StandsAlone(table, columns_)) {
     unit =
-        "only this line shares no word with another, so it may be a header. Remove it, or pass "
+        "only this line is like no other, so it may be a header. Remove it, or pass "
         "--keep with any column if it is an example";
   }
   unit_ = std::move(unit);
