@@ -17,6 +17,7 @@
 #SBATCH --signal=B:USR1@300
 set -euo pipefail
 trap '' USR2 # It is for the tasks, but `scancel --full` sends it here too.
+trap 'echo "The time limit is near, and no task has begun: give a longer --time" >&2; exit 1' USR1
 export SLURM_EXPORT_ENV=ALL # After `sbatch --export=LIST`, `srun` would pass on only that list.
 (($# >= 2)) || { echo "usage: sbatch [OPTION]... paceline.sbatch FOLDER COMMAND..." >&2 && exit 2; }
 
@@ -93,7 +94,13 @@ for ((turn = 0; turn < 100; turn++)); do
 done
 
 mkdir -p "$run"
-scontrol show hostnames "$SLURM_JOB_NODELIST" >"$run/hosts"
+# A node's name may be any string, which only Slurm can resolve.
+declare -A addresses=()
+for node in $(scontrol show hostnames "$SLURM_JOB_NODELIST"); do
+  addresses[$node]=$node
+  getent hosts "$node" >/dev/null || addresses[$node]=$(scontrol show node "$node" | grep -oP '\bNodeAddr=\K\S+')
+  echo "${addresses[$node]}"
+done >"$run/hosts"
 declare -A options=([--shards]=$nodes [--replicas]=$((nodes < 3 ? 1 : 3)) [--data-dir]=$data [--first-port]=$first_port)
 read -ra init <<<"$more"
 for name in "${!options[@]}"; do
@@ -120,7 +127,7 @@ serve() {
   trap '' USR1 USR2 # `scancel --signal` sends the servers what is meant for the tasks.
   until [[ $word == keep || $word == delete ]]; do
     if [[ -z $host ]] || { $durable && ! kill -0 "$host" 2>/dev/null; }; then
-      paceline host --name "$SLURMD_NODENAME" &
+      paceline host --name "${addresses[$SLURMD_NODENAME]}" &
       host=$!
     fi
     sleep 0.5
@@ -134,10 +141,10 @@ serve() {
 }
 # `scancel --full` signals this script's process group, which this `srun` must stay out of.
 setsid "${on_each_node[@]}" --whole --no-kill --kill-on-bad-exit=0 --wait=0 \
-  --output="${run//%/%%}/%N.log" bash -c "$(declare -f serve); serve \"\$@\"" serve "$verdict" "$data" "$durable" &
+  --output="${run//%/%%}/%N.log" bash -c "$(declare -p addresses); $(declare -f serve); serve \"\$@\"" serve "$verdict" "$data" "$durable" &
 servers=$!
 
-rescue="To save it, run 'paceline host --job $run/job --name NODE' on each, then 'paceline checkpoint $checkpoints --keep 3 --job $run/job && rm $unsaved'"
+rescue="To save it, run 'paceline host --job $run/job --name HOST' on each, with its line of $run/hosts, then 'paceline checkpoint $checkpoints --keep 3 --job $run/job && rm $unsaved'"
 if [[ ${PACELINE_SCRATCH_IS_LOST:-} == 1 ]]; then
   rescue="That folder ends with the run, as PACELINE_SCRATCH_IS_LOST says, so only the checkpoints are left"
   unsaved=$given_up
