@@ -3,6 +3,7 @@
 import math
 import os
 import shutil
+import signal
 import subprocess
 from types import SimpleNamespace
 from unittest import mock
@@ -128,6 +129,31 @@ def test_no_step_that_begins_after_an_exclusion_gets_its_rows(up, tmp_path):
     assert days == [0, 1, 2, 3]
 
 
+FROZEN = """
+import os, signal, sys, paceline
+with paceline.connect(name="frozen") as worker:
+    for step, batch in worker.steps(paceline.FilePass("p", sys.argv[1], 5)):
+        step.push().wait()
+        print(flush=True)
+        os.kill(os.getpid(), signal.SIGSTOP)
+"""
+
+
+def test_an_exclusion_awaits_a_holder_that_cannot_hear_of_it(cluster, tmp_path):
+    cluster.run("set", "idle_timeout=600")
+    arrive(tmp_path / "data", 0)
+    with cluster.python("-c", FROZEN, tmp_path / "data") as process:
+        try:
+            process.stdout.readline()
+            os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+            with pytest.raises(paceline.Error, match=r"have not heard.*: frozen"):
+                paceline.exclude("p", tmp_path / "data", cluster.job, timeout=3)
+            process.send_signal(signal.SIGCONT)
+            paceline.exclude("p", tmp_path / "data", cluster.job)
+        finally:
+            process.kill()
+
+
 def test_a_path_that_the_pass_has_not_seen_must_be_meant(cluster, tmp_path, monkeypatch):
     data = tmp_path / "data"
     arrive(data, 10)
@@ -232,6 +258,10 @@ def test_a_checkpoint_knows_its_days_among_thousands_of_files(cluster, tmp_path)
     arrive(data, 45, suffix=".txt")
     trained(cluster, "p", data, 500)
     paceline.checkpoint(series, cluster.job, keep=9)
+    paceline.exclude("p", data / "day=2/200.txt", cluster.job, unseen=True)
+    with pytest.raises(ValueError, match=r"200\.txt, which pass 'p' excludes"):
+        paceline.restore(series, cluster.job, replace=True)
+    paceline.exclude("p", data / "day=2/200.txt", cluster.job, undo=True)
     paceline.exclude("p", data / "day=1", cluster.job)
     with pytest.raises(ValueError, match="day=1, which pass 'p' excludes"):
         paceline.restore(series, cluster.job, replace=True)

@@ -1,12 +1,13 @@
 // `admit`, `retire` and `exclude`: what the operator says about the files of a pass.
+#include <fmt/format.h>
 #include <google/protobuf/stubs/common.h>
 
-#include <thread>
+#include <set>
 
 #include "admin/cli/action.h"
 #include "admin/cli/output.h"
+#include "admin/process/poll.h"
 #include "core/protocol/ledger/pass_parts.h"
-#include "core/protocol/timing/views.h"
 #include "runtime/storage/local_path.h"
 
 namespace paceline {
@@ -83,6 +84,28 @@ std::string AsWorkersWrite(const std::string& given) {
   return Shown(path);
 }
 
+// A worker goes by the view that it has. One that is declared dead saves no more of what it held.
+void AwaitHolders(Operator& connection, const pb::Outcome& outcome, Duration timeout) {
+  std::set<std::string> unaware(outcome.holders().begin(), outcome.holders().end());
+  const auto have_heard = [&] {
+    const pb::Status status = connection.FetchStatus(timeout);
+    if (!status.active() || status.version() < outcome.version()) return false;
+    std::set<std::string> still;
+    for (const pb::Status::Worker& worker : status.workers()) {
+      if (worker.state() == pb::WorkerRecord::LIVE && worker.seen_version() < outcome.version() &&
+          unaware.contains(worker.name()))
+        still.insert(worker.name());
+    }
+    unaware = std::move(still);
+    return unaware.empty();
+  };
+  if (unaware.empty() || PollUntil(have_heard, timeout)) return;
+  throw Unavailable(
+      fmt::format("the path is excluded, but these workers have not heard of that, and may yet "
+                  "train what they hold of it: {}. Run this again, or evict them",
+                  fmt::join(unaware, ", ")));
+}
+
 int Exclude(const FileOptions& options, bool has_path) {
   if (has_path && options.file.empty()) throw InvalidArgument("the path is empty");
   pb::Command command;
@@ -94,8 +117,7 @@ int Exclude(const FileOptions& options, bool has_path) {
   Operator connection(options.job);
   options.Run(connection, Recall(options.pass));
   const pb::Outcome outcome = options.Run(connection, command);
-  // Workers hold some of it. By then each has heard, unless it is cut off.
-  if (!outcome.notice().empty()) std::this_thread::sleep_for(kViewLease);
+  if (!options.undo) AwaitHolders(connection, outcome, FromSeconds(options.timeout));
   const std::vector<std::string> paths(outcome.names().begin(), outcome.names().end());
   if (options.json) {
     PrintJson({{"version", outcome.version()}, {"excluded", paths}});

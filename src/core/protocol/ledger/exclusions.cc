@@ -156,6 +156,20 @@ bool HasTrained(const pb::LedgerState& state, const std::vector<const pb::TakenF
          });
 }
 
+// Whether its pass knows such a file, which is no longer among the latest that it has taken.
+bool TookLongAgo(const pb::LedgerState& state, const pb::Exclusion& files) {
+  const auto pass = std::ranges::find(state.passes(), files.pass(), &pb::PassRecord::name);
+  if (pass == state.passes().end() ||
+      std::ranges::count(state.earlier_folders(), files.pass(), &pb::TakenFile::pass) == 0)
+    return false;
+  const uint64_t path = HashOf(files.path());
+  return std::ranges::any_of(PlacesOfKnown(pass->files()), [&](const auto& place) {
+    const auto [at, key] = place;
+    return (at == path || HasKey(files, key)) &&
+           std::ranges::count(state.taken_files(), key, &pb::TakenFile::contents) == 0;
+  });
+}
+
 // Moves those of the part's items that nobody holds.
 bool SetUnclaimedAside(pb::PassRecord& pass, pb::Part& part) {
   Ranges left;
@@ -276,16 +290,16 @@ bool ApplyExclusions(pb::LedgerState& state, pb::PassRecord& pass,
   return has_set_aside;
 }
 
-std::vector<std::string> ExcludedButHeld(const pb::LedgerState& state, const pb::PassRecord& pass) {
-  Ranges held;
+std::vector<std::string> HoldersOfExcluded(const pb::LedgerState& state,
+                                           const pb::PassRecord& pass) {
+  std::vector<std::string> names;
+  const auto is_excluded = [](const pb::Part& part) { return IsExcluded(part); };
   for (const pb::WorkerRecord& worker : state.workers()) {
-    if (worker.pass() == pass.name()) held.MergeFrom(worker.share());
+    if (worker.pass() == pass.name() &&
+        std::ranges::any_of(PartsOf(pass, worker.share()), is_excluded))
+      names.push_back(worker.name());
   }
-  std::vector<std::string> paths;
-  for (const pb::Part& part : PartsOf(pass, held)) {
-    if (IsExcluded(part)) paths.push_back(part.source().path());
-  }
-  return paths;
+  return names;
 }
 
 google::protobuf::RepeatedPtrField<pb::TakenFile> TrainedExclusions(const pb::LedgerState& state) {
@@ -307,8 +321,9 @@ void RequireNothingExcluded(const pb::Command::Restore& restore, const pb::Ledge
   const std::vector<const pb::TakenFile*> then = TrainedAmongTaken(saved);
   const std::vector<const pb::TakenFile*> now = TrainedAmongTaken(state);
   for (const pb::Exclusion& each : state.exclusions()) {
-    if (!HasTrained(saved, then, each)) continue;
-    if (Find(saved, each) != saved.exclusions().end() && HasTrained(state, now, each)) continue;
+    const bool is_its_own = Find(saved, each) != saved.exclusions().end();
+    if (!HasTrained(saved, then, each) && (is_its_own || !TookLongAgo(saved, each))) continue;
+    if (is_its_own && HasTrained(state, now, each)) continue;
     throw InvalidArgument(fmt::format(
         "the checkpoint has trained on {}, which pass '{}' excludes. Take one from before that, or "
         "from after the rollback that removed it. To keep those rows in the model, stop the "

@@ -24,8 +24,9 @@ void AddExclusionsOf(const pb::LedgerState& saved, pb::LedgerState& state);
 bool ApplyExclusions(pb::LedgerState& state, pb::PassRecord& pass,
                      std::vector<std::string>& elsewhere);
 
-// The excluded files of which workers still hold items.
-std::vector<std::string> ExcludedButHeld(const pb::LedgerState& state, const pb::PassRecord& pass);
+// The workers that still hold items of excluded files.
+std::vector<std::string> HoldersOfExcluded(const pb::LedgerState& state,
+                                           const pb::PassRecord& pass);
 // The pass and the path of each exclusion of which the job has trained something.
 google::protobuf::RepeatedPtrField<pb::TakenFile> TrainedExclusions(const pb::LedgerState& state);
 // Throws InvalidArgument if a rollback's checkpoint has trained what the job excludes, unless it

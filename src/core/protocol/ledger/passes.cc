@@ -304,8 +304,10 @@ void Ledger::Exclude(const pb::Command::Exclude& exclude, pb::Outcome& outcome) 
   // A rollback may have taken it away.
   if (pb::PassRecord* pass = MutablePass(exclude.files().pass()); pass && pass->has_files()) {
     KeepExclusions(*pass);
-    if (state_.rules() >= kRulesWithExcludedBytes && !exclude.files().path().empty())
-      outcome.set_notice(ListFiles(ExcludedButHeld(state_, *pass)));
+    if (state_.rules() >= kRulesWithExcludedBytes && !exclude.files().path().empty()) {
+      for (std::string& name : HoldersOfExcluded(state_, *pass))
+        outcome.add_holders(std::move(name));
+    }
     pass->mutable_files()->set_changed_unix_millis(unix_millis_);
   }
   for (const pb::Exclusion& each : state_.exclusions()) {
