@@ -151,6 +151,7 @@ The first three tell of the adapter up to 0.7.0, which guessed.
 - [Rows keep their ages through a change](ages-through-a-change.md)
 - [The defaults read exactly, and push in 16 bits](exact-reads.md)
 - [When the old hosts forget a reshard](forgotten-reshards.md)
+- [Greet at once, and wait for the rest](patient-handshakes.md)
 - [No command grows with the job](large-commands.md)
 - [Leaving a loop commits nothing](loops-that-are-left.md)
 - [An automatic clip that spares rare labels](rare-norms.md)

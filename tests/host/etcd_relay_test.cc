@@ -161,7 +161,8 @@ TEST_F(Relayed, ARequestMayComeInPiecesButNotWithoutEnd) {
 }
 
 TEST_F(Relayed, MoreCallsAreTakenThanAListenerAllowsStrangers) {
-  for (int i = 0; i < 1100; ++i) ASSERT_TRUE(Call(*first_, *second_).Works());
+  const size_t calls = std::max<size_t>(Listener::MostStrangers() + 76, 1100);
+  for (size_t i = 0; i < calls; ++i) ASSERT_TRUE(Call(*first_, *second_).Works());
 }
 
 TEST_F(Relayed, ATakenAddressIsRefused) {

@@ -4,6 +4,7 @@
 #include <asio/read.hpp>
 #include <asio/write.hpp>
 
+#include "core/protocol/timing/replication.h"
 #include "net/test_process.h"
 #include "runtime/net/address.h"
 #include "runtime/net/certificates.h"
@@ -18,13 +19,15 @@ namespace {
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-// A dialler that follows the handshake only as far as a test wants.
+// An end that follows the handshake only as far as a test wants.
 class RawClient {
  public:
   RawClient(asio::io_context& context, const std::string& address) : socket_(context) {
     const Address parsed = ParseAddress(address);
     socket_.connect({asio::ip::make_address(parsed.host), parsed.port});
   }
+
+  explicit RawClient(asio::ip::tcp::socket accepted) : socket_(std::move(accepted)) {}
 
   void Write(std::string_view bytes) { asio::write(socket_, asio::buffer(bytes)); }
   Greeting Exchange(const Greeting& ours) {
@@ -146,11 +149,11 @@ TEST_F(AdmissionTest, AMalformedFrameIsAnsweredAndTheNodeGoesOn) {
 }
 
 TEST_F(AdmissionTest, SilentStrangersAreDroppedAndKeepNobodyOut) {
-  constexpr size_t kStrangers = 1200;
-  RequireOpenFiles(3 * kStrangers);
+  RequireOpenFiles(4096);
+  const size_t crowd = Listener::MostStrangers() + 176;
   TestProcess node(NodeOptions(job_));
   std::deque<RawClient> strangers;
-  while (strangers.size() < kStrangers) strangers.emplace_back(context_, node.network.address());
+  while (strangers.size() < crowd) strangers.emplace_back(context_, node.network.address());
 
   TestProcess client(ClientOptions(worker_));
   client.Meet(node.network.address());
@@ -159,6 +162,46 @@ TEST_F(AdmissionTest, SilentStrangersAreDroppedAndKeepNobodyOut) {
     return node.unread() > 0;
   }));
   for (RawClient& stranger : strangers) ASSERT_EQ(stranger.ReadToEnd().size(), sizeof(Greeting));
+}
+
+// It outlasts the time after which a node that is full would give the place to another.
+constexpr Duration kLateness = 6s;
+
+TEST_F(AdmissionTest, ADiallerThatIsLateWithItsProofNeedNotBeginAgain) {
+  TestProcess node(NodeOptions(job_));
+  const Identity worker{worker_, Role::kWorker, PeerOfSession(1)};
+  Handshake handshake(worker, node.peer);
+  RawClient raw(context_, node.network.address());
+  handshake.CheckHello(raw.Exchange(handshake.Hello()));
+  std::this_thread::sleep_for(kLateness);
+  EXPECT_EQ(handshake.CheckProof(raw.Exchange(handshake.Proof("")), "").peer, node.peer);
+}
+
+TEST_F(AdmissionTest, ANodeThatHasGreetedIsAwaitedWithNoComplaint) {
+  asio::ip::tcp::acceptor port(context_, {asio::ip::make_address("127.0.0.1"), 0});
+  const Identity node{job_, Role::kNode, PeerOfNode("node")};
+  TestProcess client(ClientOptions(worker_));
+  client.Meet("127.0.0.1:" + std::to_string(port.local_endpoint().port()));
+  client.network.Send(node.peer, Numbered(1));
+  RawClient raw(port.accept());
+  Handshake handshake(node, std::nullopt);
+  handshake.CheckHello(raw.Exchange(handshake.Hello()));
+  std::this_thread::sleep_for(kLateness);
+  EXPECT_EQ(client.network.ProgressWith(node.peer).stalled, 0s);
+  handshake.CheckProof(raw.Exchange(handshake.Proof("")), "");
+  EXPECT_TRUE(Eventually([&] { return client.network.totals().connections == 1; }));
+  EXPECT_EQ(client.disconnects, 0);
+}
+
+TEST_F(AdmissionTest, ANodeThatHasNotGreetedIsNoLongerExcused) {
+  const asio::ip::tcp::acceptor port(context_, {asio::ip::make_address("127.0.0.1"), 0});
+  TestProcess client(ClientOptions(worker_));
+  const Failure failure =
+      client.FailureAt("127.0.0.1:" + std::to_string(port.local_endpoint().port()));
+  EXPECT_THAT(failure.reason, HasSubstr("did not answer"));
+  client.network.Send(PeerOfNode("node"), Numbered(2));
+  std::this_thread::sleep_for(200ms);  // Its machine takes the next dial too.
+  EXPECT_GE(client.network.ProgressWith(PeerOfNode("node")).stalled, timing::kLongestStall);
 }
 
 TEST_F(AdmissionTest, ListeningBeyondLoopbackNeedsTlsOrTrust) {

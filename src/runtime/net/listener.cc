@@ -13,7 +13,7 @@
 namespace paceline {
 namespace {
 
-constexpr size_t kMaxStrangers = 1024;
+constexpr size_t kMaxStrangers = 4096;       // A whole fleet may start at once.
 constexpr size_t kOpenFilesPerStranger = 4;  // A node has two ports, and peers and files besides.
 // No accepted connection gets the last of the open files: a replica stops if its log cannot have
 // one.
@@ -63,10 +63,14 @@ Listener::Listener(IoThread& thread, const Address& address, Handlers handlers)
   readiness_.WhenReadable([this] { Accept(); });
 }
 
+size_t Listener::MostStrangers() {
+  return std::min(kMaxStrangers, OpenFileLimit() / kOpenFilesPerStranger);
+}
+
 void Listener::Accept() {
   const auto again = [this] { Accept(); };
   const size_t limit = OpenFileLimit();
-  const size_t most = std::min(kMaxStrangers, limit / kOpenFilesPerStranger);
+  const size_t most = MostStrangers();
   try {
     for (int i = 0; i < kAcceptsPerTurn; ++i) {
       if (strangers_ >= most) return thread_.After(kPause, again);

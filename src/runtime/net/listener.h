@@ -26,6 +26,8 @@ class Listener {
   Listener(IoThread& thread, const Address& address, Handlers handlers);
 
   void Settled() { --strangers_; }
+  bool IsFull() const { return strangers_ >= MostStrangers(); }
+  static size_t MostStrangers();
   const Address& address() const { return address_; }
 
  private:

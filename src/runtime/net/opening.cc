@@ -5,10 +5,23 @@ namespace {
 
 // Short, so that a dial into a partition is soon replaced by one that may find it healed.
 constexpr Duration kDeliveryTimeout = 1200ms;
-// The same in a crowd, or a busy node would throw away handshakes that it has half paid for.
 constexpr Duration kTimeForProof = 5s;
+// In a crowd all handshakes are late. If each were begun again, none would end.
+constexpr Duration kLongestHandshake = 60s;
 
 }  // namespace
+
+void Greeter::BeginInTurn(std::function<void()> begin) {
+  waiting_.push_back(std::move(begin));
+  if (waiting_.size() == 1) thread_.Post([this] { BeginNext(); });
+}
+
+void Greeter::BeginNext() {
+  const std::function<void()> begin = std::move(waiting_.front());
+  waiting_.pop_front();
+  if (!waiting_.empty()) thread_.Post([this] { BeginNext(); });
+  begin();
+}
 
 Opening::Opening(Setup setup, std::optional<Peer> dialled)
     : setup_(std::move(setup)),
@@ -25,20 +38,32 @@ void Opening::Dial(Setup setup, Peer node, const Endpoint& endpoint) {
 void Opening::Answer(Setup setup, Socket socket) {
   const auto opening = std::make_shared<Opening>(std::move(setup), std::nullopt);
   opening->stream_.socket = std::move(socket);
+  // Before it queues behind other handshakes: that is how a dialler tells busy from deaf.
+  opening->Send(opening->handshake_.Hello());
   opening->setup_.thread.Post([opening] { opening->Run(&Opening::Accepted); });
 }
 
 void Opening::SetDeadline(Duration patience) {
   deadline_.expires_after(patience);
-  deadline_.async_wait([self = shared_from_this()](asio::error_code cancelled) {
-    if (!cancelled) self->Fail({"it did not finish the handshake in time"});
+  deadline_.async_wait([self = shared_from_this(), patience](asio::error_code cancelled) {
+    if (!cancelled && !self->finished_) self->OnDeadline(patience);
   });
+}
+
+void Opening::OnDeadline(Duration patience) {
+  const bool is_own_delay = stream_.socket.HasInput();
+  const bool may_stay = greeted_ && !(setup_.place_is_wanted && setup_.place_is_wanted());
+  if ((!is_own_delay && !may_stay) || Time::clock::now() - begun_ >= kLongestHandshake)
+    return Fail(
+        {greeted_ ? "it did not finish the handshake in time" : "it did not answer in time"});
+  stream_.socket.SetSilenceTimeout(timing::kLongestStall);  // Its machine must still be there.
+  SetDeadline(patience);
 }
 
 void Opening::Accepted() {
   SetDeadline(setup_.time_for_hello);
   readiness_.emplace(setup_.thread, stream_.socket);
-  SendHello();
+  AwaitHello();
 }
 
 void Opening::Connect() {
@@ -51,10 +76,7 @@ void Opening::Connect() {
 void Opening::Connected() {
   stream_.socket.FinishConnect();
   if (setup_.on_reached) setup_.on_reached();
-  SendHello();
-}
-
-void Opening::SendHello() {
+  SetDeadline(setup_.time_for_hello);
   Send(handshake_.Hello());
   AwaitHello();
 }
@@ -63,11 +85,19 @@ void Opening::AwaitHello() {
   const std::optional<Greeting> hello = Receive();
   if (!hello) return RunWhenReadable(&Opening::AwaitHello);
   handshake_.CheckHello(*hello);
+  greeted_ = true;
   if (setup_.on_greeted) setup_.on_greeted();
   SetDeadline(kTimeForProof);
-  if (setup_.tls != nullptr) {
-    stream_.tls = std::make_unique<TlsSession>(*setup_.tls, stream_.socket, handshake_.dialler());
-  }
+  if (setup_.tls == nullptr) return Negotiate();
+  handshake_.dialler() ? AwaitTurn() : RunWhenReadable(&Opening::AwaitTurn);
+}
+
+void Opening::AwaitTurn() {
+  setup_.greeter->BeginInTurn([self = shared_from_this()] { self->Run(&Opening::BeginTls); });
+}
+
+void Opening::BeginTls() {
+  stream_.tls = std::make_unique<TlsSession>(*setup_.tls, stream_.socket, handshake_.dialler());
   Negotiate();
 }
 
@@ -89,7 +119,7 @@ void Opening::AwaitProof() {
   }
   if (!handshake_.dialler()) Send(handshake_.Proof(Fingerprint()));
   // The kernel's timeout would also end a connection whose reader is only slow.
-  stream_.socket.SetDeliveryTimeout(0s);
+  stream_.socket.RestoreTimeouts();
   Finish();
   setup_.on_open(std::move(stream_), sender);
 }

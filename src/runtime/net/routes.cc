@@ -9,8 +9,9 @@ namespace {
 
 constexpr Duration kMinBackoff = 5ms;
 constexpr Duration kMaxBackoff = 200ms;
-// A server that has finished no handshake by then may never, as when it is out of open files.
+// A server that greets, and has finished no handshake by then, may never.
 constexpr Duration kLongestHandshakes = 20s;
+constexpr Duration kUsualHandshake = 5s;
 
 }  // namespace
 
@@ -85,12 +86,15 @@ void Routes::DialBegun(Peer node) {
 
 void Routes::DialReached(Peer node) {
   const std::scoped_lock lock(mutex_);
-  nodes_.at(node).shaking_hands = true;
+  Node& dialled = nodes_.at(node);
+  dialled.shaking_hands = !dialled.failure;
 }
 
-void Routes::DialGreeted(Peer node) {
+void Routes::DialGreeted(Peer node, bool is_patient) {
   const std::scoped_lock lock(mutex_);
-  nodes_.at(node).due_since.reset();
+  Node& dialled = nodes_.at(node);
+  dialled.shaking_hands = is_patient;
+  dialled.due_since = Time::clock::now() + kUsualHandshake;
 }
 
 void Routes::Attach(const std::shared_ptr<Connection>& connection, bool dialled) {

@@ -31,9 +31,10 @@ class Routes {
 
   // Its address is known.
   void DialBegun(Peer node);
-  // Its machine has taken the dial, so the time until that ends is no sign of a cut link.
+  // Its machine has taken the dial, so a wait is no sign of a cut link, unless the last one failed.
   void DialReached(Peer node);
-  void DialGreeted(Peer node);
+  // Its process has answered. If `is_patient`, a wait for the rest is no such sign either.
+  void DialGreeted(Peer node, bool is_patient);
   void Attach(const std::shared_ptr<Connection>& connection, bool dialled);
   // Each returns whether the peer has lost the way that its messages were taking.
   bool Detach(const Connection& connection, const std::string& reason);
@@ -57,7 +58,7 @@ class Routes {
     size_t waiting_bytes = 0;
     std::optional<Time> wanted_since;  // The first message since it last had a connection.
     bool shaking_hands = false;
-    std::optional<Time> due_since = Time();  // None amid a lookup or a handshake.
+    std::optional<Time> due_since = Time();  // None amid a lookup.
     std::optional<Failure> failure;
   };
 

@@ -39,12 +39,14 @@ class Socket {
   // Both return 0 if they would block.
   size_t Read(std::span<iovec> into) const;
   size_t Write(std::span<iovec> from) const;
+  bool HasInput() const;
   void Shutdown() const;
 
-  // The kernel gives up on bytes that stay undelivered this long. Zero restores its default.
+  // The kernel gives up on bytes that stay undelivered this long.
   void SetDeliveryTimeout(Duration timeout) const;
   // The same, also while there is nothing to send.
   void SetSilenceTimeout(Duration timeout) const;
+  void RestoreTimeouts() const;
   struct Delivery {
     uint64_t delivered_bytes = 0;
     uint64_t undelivered_bytes = 0;

@@ -1,5 +1,5 @@
 """A primary takes a new worker's connections and never answers them, as when it is out of open
-files, while it serves the others. The fleet waits 20 s for that worker before the primary moves.
+files, while it serves the others. The fleet must not wait for that worker.
 A proxy in front of each server does the holding. With --control it does not.
 """
 

@@ -1,8 +1,8 @@
 """A backup takes new connections and never answers them, and then becomes the primary. A running
-worker that first dials it waits 20 s, and its step is then saved, once. With --newcomer the primary
-is deaf, and a new worker waits as long in `connect`. In the control nobody is deaf.
+worker that first dials it must soon have its step saved, once. With --newcomer the primary is
+deaf, and a new worker must soon get through `connect`. In the control nobody is deaf.
 
-Promise: docs/promises.md: such a replica takes 20 s to be counted as cut off
+Promise: docs/promises.md: a primary moves to the replica that most workers reach
 """
 
 # Variants: --newcomer
@@ -53,7 +53,7 @@ def main(folder):
     took = time.monotonic() - began
     saved = worker.begin().read({"t": None}, timeout=120)["t"][0]
     print(f"the worker waited {took:.1f} s, and {saved:.0f} steps of 2 are saved")
-    return took > 60 or saved != 2
+    return took > 15 or saved != 2
 
 
 conclude(in_folder, main)
