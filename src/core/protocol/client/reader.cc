@@ -14,6 +14,9 @@
 namespace paceline {
 namespace {
 
+// A query waits to be asked for if it is this many times as large as what needs no turn.
+constexpr size_t kLargeQueryFactor = 8;
+
 size_t AnswerBytes(const Payload& query) {
   if (DecodeListQuery(query)) return kListPageBytes;
   size_t bytes = 0;
@@ -177,14 +180,25 @@ void Reader::Send(Read& read, uint32_t shard, size_t slot) {
   ask.slot = slot;
   ask.quiet = ask.tries++ > 0;
   ask.moved = host_.Now();
-  Message message{.payload = ask.query};
-  pb::ReadRequest& request = *message.envelope.mutable_read_request() = read.request;
-  if (!DecodeListQuery(ask.query)) PackKeys(message);
-  message.urgent = SizeOf(ask.query) <= kSmallPayloadBytes;
   if (IsLarge(ask)) {
-    request.set_answer_bytes(ask.bytes);
     ask.turns |= 1U << slot;
+    if (SizeOf(ask.query) / kLargeQueryFactor > job_.turn_free_bytes) ask.announced |= 1U << slot;
   }
+  Request(read, shard, slot);
+}
+
+void Reader::Request(const Read& read, uint32_t shard, size_t slot) {
+  const Ask& ask = read.asks[shard];
+  Message message;
+  pb::ReadRequest& request = *message.envelope.mutable_read_request() = read.request;
+  if (IsLarge(ask)) request.set_answer_bytes(ask.bytes);
+  if ((ask.announced >> slot & 1U) != 0) {
+    request.set_query_bytes(SizeOf(ask.query));
+  } else {
+    message.payload = ask.query;
+  }
+  message.urgent = SizeOf(message.payload) <= kSmallPayloadBytes;
+  if (!message.payload.empty() && !DecodeListQuery(ask.query)) PackKeys(message);
   host_.Send(job_.replicas[shard][slot], std::move(message));
 }
 
@@ -241,6 +255,11 @@ bool Reader::OnReply(Peer from, Message message) {
   Read& read = found->second;
   if (reply.queued()) {
     OnSignOfLife(read, shard, slot);
+    Ask& ask = read.asks[shard];
+    if (reply.wants_query() && ((ask.announced & ask.turns) >> slot & 1U) != 0) {
+      ask.announced &= ~(1U << slot);
+      Request(read, shard, slot);
+    }
     return false;
   }
   if (reply.unavailable()) {

@@ -65,11 +65,12 @@ class Reader {
     size_t bytes = 0;  // Of the answer.
     size_t slot = 0;
     size_t tries = 0;
-    uint32_t lost = 0;   // Bit i is set if replica i lacks the snapshot.
-    uint32_t turns = 0;  // Bit i is set if replica i may have a turn for it.
-    bool quiet = false;  // It was sent again, and nothing has come of that yet.
-    Time moved;          // When it was sent, or last showed progress.
-    Time opened;         // When it was first sent.
+    uint32_t lost = 0;       // Bit i is set if replica i lacks the snapshot.
+    uint32_t turns = 0;      // Bit i is set if replica i may have a turn for it.
+    uint32_t announced = 0;  // Bit i is set if replica i has yet to ask for the query.
+    bool quiet = false;      // It was sent again, and nothing has come of that yet.
+    Time moved;              // When it was sent, or last showed progress.
+    Time opened;             // When it was first sent.
     size_t crowd = 0;
     ArrivingAnswer arriving;
 
@@ -96,6 +97,7 @@ class Reader {
   Time HedgeTime(const Read& read, uint32_t shard) const;
   void Watch(Ask& ask, Peer replica);
   void Send(Read& read, uint32_t shard, size_t slot);
+  void Request(const Read& read, uint32_t shard, size_t slot);
   void SendFirst(Read& read, uint32_t shard);
   void EndTurns(Read& read, uint32_t shard, std::optional<size_t> answered_by);
   bool SeekSnapshot(Read& read, uint32_t shard, size_t lacking_slot);

@@ -17,6 +17,7 @@ ReadTurns::ReadTurns(const ReplicaConfig& config, Host& host, ServedShard& serve
       memory_(memory),
       caught_up_(std::move(caught_up)),
       turns_(host, TurnQueue::Direction::kOut, FewestTurns(config.servers_on_host)),
+      queries_(shard_, host, memory, [this](TransferId id) { return turns_.Find(id) != nullptr; }),
       pieces_(config, host, served, memory) {
   memory_.Expect([this] { return unmade_bytes_; });
 }
@@ -24,6 +25,12 @@ ReadTurns::ReadTurns(const ReplicaConfig& config, Host& host, ServedShard& serve
 void ReadTurns::OnRequest(Peer from, Message message) {
   const pb::ReadRequest& request = message.envelope.read_request();
   const TransferId id = IdOf(from, request);
+  if (request.query_bytes() > 0) {
+    turns_.Drop(id);  // It is asked for again.
+    pieces_.Continue();
+    return queries_.OnAnnounced(id, from, request);
+  }
+  queries_.OnArrived(id);
   turns_.Add(
       {id, RankOf(request.priority(), id), from, request.answer_bytes(), std::move(message)});
   GrantTurns();
@@ -31,7 +38,7 @@ void ReadTurns::OnRequest(Peer from, Message message) {
 
 void ReadTurns::OnEnd(Peer from, const pb::ReadRequest& request) {
   TurnQueue::Turn* turn = turns_.Find(IdOf(from, request));
-  if (turn == nullptr) return;
+  if (turn == nullptr) return queries_.OnEnd(IdOf(from, request));
   if (request.end() == pb::ReadRequest::RECEIVED &&
       turn->state != TurnQueue::Turn::State::kWaiting) {
     turns_.Finish(*turn);
@@ -39,6 +46,7 @@ void ReadTurns::OnEnd(Peer from, const pb::ReadRequest& request) {
   turns_.Drop(turn->id);
   pieces_.Continue();
   GrantTurns();
+  queries_.OnEnd(IdOf(from, request));
 }
 
 void ReadTurns::GrantTurns() {
@@ -77,16 +85,12 @@ void ReadTurns::Tick() {
   turns_.Review();
   pieces_.Continue();
   GrantTurns();
+  queries_.Tick();
   if (host_.Now() - noticed_ < timing::kQueueNotice) return;
   noticed_ = host_.Now();
-  for (const auto& [rank, turn] : turns_.waiting()) {
-    Message notice{.urgent = true};
-    pb::ReadReply& reply = *notice.envelope.mutable_read_reply();
-    reply.set_id(turn->id.second);
-    reply.set_shard(shard_);
-    reply.set_queued(true);
-    host_.Send(turn->peer, std::move(notice));
-  }
+  for (const auto& [rank, turn] : turns_.waiting())
+    host_.Send(turn->peer, QueueNotice(shard_, turn->id));
+  queries_.Notify();
 }
 
 }  // namespace paceline

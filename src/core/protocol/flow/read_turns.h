@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "core/protocol/flow/piecewise_answer.h"
+#include "core/protocol/flow/query_gate.h"
 #include "core/protocol/flow/turn_queue.h"
 #include "core/protocol/replica/replica_host.h"
 
@@ -39,6 +40,7 @@ class ReadTurns {
   MemoryAccount& memory_;
   std::function<bool()> caught_up_;
   TurnQueue turns_;
+  QueryGate queries_;
   PiecewiseAnswer pieces_;
   const ReadTurns* other_ = this;
   size_t unmade_bytes_ = 0;  // Of whole answers that have their turn.
