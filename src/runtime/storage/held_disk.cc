@@ -192,8 +192,17 @@ bool HeldDisk::EndInLinks(const fs::path& folder) {
   const std::scoped_lock lock(mutex_);
   if (!links_) return false;
   links_.reset();
-  Rename(links_folder_, folder);
-  return true;
+  // The folder above the job's may be what is deleted, and the links with it.
+  std::error_code gone;
+  fs::rename(links_folder_, folder, gone);
+  if (gone) return false;
+  const auto is_there = [&](const std::string& name) { return exists(folder / name, gone); };
+  if (std::ranges::all_of(std::views::keys(files_), is_there)) {
+    File::SyncFolder(folder.parent_path());
+    return true;
+  }
+  LinkedFiles::Discard(folder);
+  return false;
 }
 
 void HeldDisk::EndInCopy(const fs::path& folder) {

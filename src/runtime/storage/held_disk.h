@@ -34,7 +34,7 @@ class HeldDisk final : public Disk {
   void PlanLinks(std::filesystem::path folder, std::function<bool()> is_due);
   void LinkIfDue();
   // Each gives `folder` the files. No later write succeeds, so it has all that is ever
-  // acknowledged. The first renames the links' folder, and is false if there is none.
+  // acknowledged. The first renames the links' folder, and is false unless that has them all.
   bool EndInLinks(const std::filesystem::path& folder);
   void EndInCopy(const std::filesystem::path& folder);
 
