@@ -121,7 +121,8 @@ TEST_F(Status, SaysThatSlowLoadersBindTheJobAndWhoIsParked) {
 }
 
 // Two looks, a second apart, at one shard and a worker that waited for half of that second.
-std::optional<Bottleneck> BottleneckWith(std::array<double, 3> links, std::array<double, 3> disks) {
+std::optional<Bottleneck> BottleneckWith(std::array<double, 3> links, std::array<double, 3> disks,
+                                         std::array<double, 3> stalls = {}) {
   Report earlier;
   earlier.status.add_workers()->set_name("w");
   for (const char* name : {"a", "b", "c"}) {
@@ -137,6 +138,7 @@ std::optional<Bottleneck> BottleneckWith(std::array<double, 3> links, std::array
   for (int i = 0; i < 3; ++i) {
     later.status.mutable_replicas(i)->mutable_totals()->set_link_seconds(links.at(i));
     later.status.mutable_replicas(i)->mutable_totals()->set_disk_seconds(disks.at(i));
+    later.status.mutable_replicas(i)->mutable_totals()->set_stalled_seconds(stalls.at(i));
   }
   return RatesBetween(earlier, later).bottleneck;
 }
@@ -147,6 +149,27 @@ TEST(Bottleneck, IsTheBusiestLinkOrTheDiskThatAMajorityNeeds) {
   EXPECT_EQ(BottleneckWith({0.1, 0.1, 0}, {1, 0.1, 0.8}).value().text,
             "disks: that of c is busy 80% of the time");
   EXPECT_FALSE(BottleneckWith({0.1, 0.1, 0}, {1, 0.1, 0.1}));
+}
+
+TEST(Bottleneck, IsNoLinkWhoseServerWaitsForCores) {
+  EXPECT_EQ(BottleneckWith({0.1, 0.9, 0}, {}, {0.003, 0.1, 0.003}).value().text,
+            "cores: b waits for them, and is moving data 90% of the time");
+  EXPECT_EQ(BottleneckWith({0.1, 0.9, 0}, {}, {0.1, 0.003, 0.003}).value().cause, "links");
+}
+
+TEST(StepTime, IsNotBlownUpByALookBetweenTwoWaves) {
+  Report earlier;
+  for (int i = 0; i < 400; ++i) earlier.status.add_workers()->set_name(std::to_string(i));
+  Report later = earlier;
+  later.taken += 1s;
+  for (auto& worker : *later.status.mutable_workers())
+    worker.mutable_totals()->set_blocked_seconds(1.5);
+  pb::WorkerTotals& first = *later.status.mutable_workers(0)->mutable_totals();
+  first.set_steps(1);
+  first.set_busy_seconds(0.5);
+  double step = 0;
+  for (const auto& [part, seconds] : RatesBetween(earlier, later).step_time) step += seconds;
+  EXPECT_DOUBLE_EQ(step, 2);
 }
 
 TEST(StatusScreen, NamesCutLinksWarningsAndFreshness) {

@@ -12,7 +12,7 @@ namespace paceline {
 
 // What keeps the job from going faster, other than the workers' own computing.
 struct Bottleneck {
-  std::string cause;  // "input", "links" or "disks".
+  std::string cause;  // "input", "cores", "links" or "disks".
   std::string text;
 };
 

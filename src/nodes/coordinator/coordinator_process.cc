@@ -12,6 +12,7 @@
 #include "core/protocol/coordinator/coordinator.h"
 #include "nodes/coordinator/etcd_member_watch.h"
 #include "nodes/coordinator/etcd_record.h"
+#include "runtime/config/certificate_expiry.h"
 #include "runtime/metrics/monitor.h"
 #include "runtime/net/network_host.h"
 #include "runtime/net/process.h"
@@ -160,7 +161,10 @@ void RunCoordinator(const Job& job, const std::string& name) {
       job, node, process.network(), [&](Metrics& metrics) { return process.Probe(metrics); },
       [&](httplib::Server& routes) { dashboard->AddRoutes(routes); });
   spdlog::info("listening on {}", process.network().address());
-  WaitForStopSignal();
+  CertificateWatch certificates(job);
+  do {
+    process.SetCertificatesEnd(certificates.End());
+  } while (!WaitForStopSignal(1s));
   spdlog::info("stopping");
 }
 

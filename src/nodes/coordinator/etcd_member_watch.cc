@@ -1,8 +1,10 @@
 #include "nodes/coordinator/etcd_member_watch.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include "core/base/start_thread.h"
+#include "runtime/net/socket.h"
 
 namespace paceline {
 namespace {
@@ -13,12 +15,32 @@ constexpr Duration kGapBetweenQuestions = 50ms;
 constexpr Duration kGapWithBusyDisk = timing::kHealthSpan - timing::kStandbyBeatGap;
 constexpr Duration kGapWithIdleDisk = 3 * timing::kHealthSpan;
 constexpr double kShareOfIdleDisk = 0.05;
+// Timing a relay takes a connection, so it is done with each question only while the relay is slow.
+constexpr Duration kSlowRelay = 20ms;
+constexpr Duration kGapWithQuickRelay = 1s;
+constexpr Duration kGapWithUnreachedRelay = 10s;
+
+// A relay ends a connection once it sees that its caller has. Throws Broken.
+Duration TimeToHangUp(const Endpoint& relay) {
+  const Socket socket = Socket::Connect(relay);
+  const auto await = [&](short event) {
+    pollfd wanted{.fd = socket.fd(), .events = event};
+    if (poll(&wanted, 1, timing::kHealthSpan / 1ms) != 1) throw Broken("no answer in time");
+  };
+  await(POLLOUT);
+  socket.FinishConnect();
+  const Time connected = Time::clock::now();
+  shutdown(socket.fd(), SHUT_WR);
+  await(POLLIN);
+  return Time::clock::now() - connected;
+}
 
 }  // namespace
 
 EtcdMemberWatch::EtcdMemberWatch(const Job& job, const EtcdMemberSpec& member)
     : node_(member.ToProto()),
       etcd_({{"https://" + member.address}, job.etcd.tls, timing::kHealthSpan}),
+      relay_(ParseAddress(member.peer_address)),
       thread_(StartThread(std::bind_front(&EtcdMemberWatch::Run, this))) {}
 
 std::optional<EtcdMemberReport> EtcdMemberWatch::Report() {
@@ -62,9 +84,40 @@ void EtcdMemberWatch::Run(const std::stop_token& stop) {
 void EtcdMemberWatch::TimeAnswer() {
   const Time asked = Time::clock::now();
   const EtcdHealth health = etcd_.Health(0);
+  const Duration took = Time::clock::now() - asked;
+  if (health.reachable && asked >= relay_due_) TimeRelay(took);
   const std::scoped_lock lock(mutex_);
   health_ = health;
-  if (health.reachable) answering_ += Time::clock::now() - asked;
+  if (health.reachable) answering_ += took;
+}
+
+// The other members' messages pass it, and this coordinator's questions do not.
+void EtcdMemberWatch::TimeRelay(Duration round_trip) {
+  std::unique_lock lock(mutex_);
+  const std::optional<asio::ip::address> ip = relay_ip_;
+  lock.unlock();
+  if (!ip) return FindRelay();
+  try {
+    const Duration delay = TimeToHangUp({*ip, relay_.port}) - round_trip;
+    const Time now = Time::clock::now();
+    if (delay >= kSlowRelay) {
+      relay_was_slow_ = now;
+      lock.lock();
+      answering_ += delay;
+    }
+    if (now - relay_was_slow_ > kGapWithQuickRelay) relay_due_ = now + kGapWithQuickRelay;
+  } catch (const Broken&) {
+    FindRelay();
+    relay_due_ += kGapWithUnreachedRelay;
+  }
+}
+
+void EtcdMemberWatch::FindRelay() {
+  relay_due_ = Time::clock::now() + kGapWithQuickRelay;
+  resolver_.Find(relay_.host, [this](const Resolver::Answer& found) {
+    const std::scoped_lock lock(mutex_);
+    relay_ip_ = found.ip;
+  });
 }
 
 void EtcdMemberWatch::ReadSyncs() {

@@ -6,6 +6,8 @@
 
 #include "core/protocol/coordinator/coordinator_host.h"
 #include "runtime/config/job.h"
+#include "runtime/net/address.h"
+#include "runtime/net/resolver.h"
 
 namespace paceline {
 
@@ -23,10 +25,15 @@ class EtcdMemberWatch {
  private:
   void Run(const std::stop_token& stop);
   void TimeAnswer();
+  void TimeRelay(Duration round_trip);
+  void FindRelay();
   void ReadSyncs();
 
   const pb::Node node_;
   EtcdClient etcd_;
+  const Address relay_;
+  Time relay_due_;
+  Time relay_was_slow_;
   Time syncs_read_;
   Duration gap_between_sync_reads_{};
 
@@ -37,7 +44,9 @@ class EtcdMemberWatch {
   std::optional<EtcdSyncs> syncs_;
   bool log_grows_ = false;
   uint64_t successor_ = 0;
+  std::optional<asio::ip::address> relay_ip_;
 
+  Resolver resolver_;
   std::jthread thread_;
 };
 

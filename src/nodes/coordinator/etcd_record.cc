@@ -11,6 +11,8 @@ namespace paceline {
 namespace {
 
 constexpr Duration kRetryInterval = 10ms;
+// Every request passes etcd's leader. So one stall there fails them all, whichever member is asked.
+constexpr Duration kLongestElection = 1s;
 
 struct Stored {
   std::string record;
@@ -86,10 +88,13 @@ void EtcdRecord::Ask(std::function<std::string()> request, Done done) {
         life_ = etcd_.cluster();
       }
       answer = std::move(held);
-      if (!reachable_.exchange(true)) spdlog::info("etcd answers again");
+      if (!reachable_.exchange(true))
+        spdlog::info("etcd answers again, after {:.1f} s", ToSeconds(Time::clock::now() - failed_));
       logged_failures_.clear();
     } catch (const Unavailable& error) {
-      if (logged_failures_.insert(error.what()).second) spdlog::warn("{}", error.what());
+      if (reachable_) failed_ = start;
+      if (start - failed_ >= kLongestElection && logged_failures_.insert(error.what()).second)
+        spdlog::warn("{}", error.what());
       // The next member is tried at once, but an etcd that refuses at once must not be hammered.
       if (!reachable_.exchange(false)) std::this_thread::sleep_until(start + kRetryInterval);
     }

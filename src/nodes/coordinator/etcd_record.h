@@ -55,6 +55,7 @@ class EtcdRecord {
   std::atomic<bool> reachable_ = true;
   std::atomic<size_t> member_in_use_ = 0;
   std::atomic<uint64_t> life_ = 0;
+  Time failed_;                            // When the first request without an answer began.
   std::set<std::string> logged_failures_;  // Since the last answer.
   asio::thread_pool thread_{1};
 };

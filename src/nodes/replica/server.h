@@ -35,6 +35,7 @@ class Server {
   void SetCapacity(const pb::Capacity& capacity) {
     host_.TakeTurn([&] { replica_->SetCapacity(capacity); });
   }
+  void SetCertificatesEnd(int64_t end) { host_.SetCertificatesEnd(end); }
 
  private:
   void OnMessage(Sender from, Message message);

@@ -50,6 +50,14 @@ bool IsUsable(const TlsFiles& files) {
 
 }  // namespace
 
+std::string DescribeNearEnd(std::chrono::sys_seconds end) {
+  constexpr std::chrono::days kNotice(30);
+  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  if (end > now + kNotice) return "";
+  return fmt::format("{} on {:%Y-%m-%d}", end < now ? "expired" : "expires",
+                     fmt::gmtime(end.time_since_epoch().count()));
+}
+
 CertificateWatch::CertificateWatch(const Job& job) {
   const auto add = [&](const std::string& use, const TlsFiles& files) {
     watched_.push_back({use, files, FileWatch(files.All()), ExpiriesOf(use, files)});
@@ -68,16 +76,19 @@ std::vector<CertificateExpiry> CertificateWatch::Expiries() {
   return all;
 }
 
+int64_t CertificateWatch::End() {
+  const std::vector<CertificateExpiry> all = Expiries();
+  if (all.empty()) return 0;
+  return std::ranges::min(all, {}, &CertificateExpiry::time).time.time_since_epoch().count();
+}
+
 std::vector<std::string> CertificateWatch::Warnings() {
-  constexpr std::chrono::days kNotice(30);
-  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
   std::vector<std::string> warnings;
   std::set<std::filesystem::path> named;
   for (const CertificateExpiry& expiry : Expiries()) {
-    if (expiry.time > now + kNotice || !named.insert(expiry.file).second) continue;
-    warnings.push_back(fmt::format("the certificate {} {} on {:%Y-%m-%d}", expiry.file.string(),
-                                   expiry.time < now ? "expired" : "expires",
-                                   fmt::gmtime(expiry.time.time_since_epoch().count())));
+    const std::string end = DescribeNearEnd(expiry.time);
+    if (end.empty() || !named.insert(expiry.file).second) continue;
+    warnings.push_back(fmt::format("the certificate {} {}", expiry.file.string(), end));
   }
   return warnings;
 }

@@ -15,6 +15,9 @@ struct CertificateExpiry {
   std::chrono::sys_seconds time;  // The earliest in the file, which may hold a chain.
 };
 
+// "expires on DATE" or "expired on DATE". Empty while over 30 days are left.
+std::string DescribeNearEnd(std::chrono::sys_seconds end);
+
 // Follows the certificates that the job file names and this process can read. A renewal counts once
 // it can be used, as it does for connections.
 class CertificateWatch {
@@ -22,6 +25,8 @@ class CertificateWatch {
   explicit CertificateWatch(const Job& job);
 
   std::vector<CertificateExpiry> Expiries();
+  // The earliest of them, in Unix seconds. 0 without any.
+  int64_t End();
   // A sentence for each that has less than 30 days left.
   std::vector<std::string> Warnings();
 

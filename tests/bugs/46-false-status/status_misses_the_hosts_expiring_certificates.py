@@ -1,10 +1,7 @@
 """The hosts' certificates have two days left. The operator runs `paceline certs`, as he must to add
-a host, and does not copy the files to the old hosts, as that recipe does not ask him to. From then
-on `status` warns of nothing, though the job has two days to live. The same holds if a renewal
-misses a host, and always with an operator's or a worker's folder. With --control he has not run it.
+a host, and does not copy the files to the old hosts, as that recipe does not ask him to. `status`
+must still warn of the hosts' own. With --control he has not run it.
 """
-
-# Open: status judges only its own folder's certificates.
 
 import os
 
@@ -30,7 +27,8 @@ def main():
         sh(f"{CLI} certs --job job")
     warnings = rig.status()["warnings"]
     print("a host's:", sh("openssl x509 -in host-s0/tls/node.pem -noout -enddate"), warnings)
-    return not any("expires" in it for it in warnings)
+    named = "node.pem" if CONTROL else ", ".join(rig.ip[h] for h in rig.servers)
+    return not any(f"{named} expires" in it for it in warnings)
 
 
 conclude(main)

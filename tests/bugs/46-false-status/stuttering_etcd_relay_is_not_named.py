@@ -1,14 +1,12 @@
 """The relay of etcd's leader runs for 50 ms in every 200, and its member is healthy. Every commit
-waits for it, and `status` names neither it nor its machine.
+waits for it, so `status` must name its machine.
 
 With --control the member stutters with it.
 Kind: false status
 Needs: a fault of one process
 Promise: docs/runbook.md: `status` names a slow host
-Cause: a member is timed by its syncs and by its answers to the coordinator, which pass no relay.
 """
 
-# Open: false status.
 import threading
 import time
 

@@ -142,6 +142,7 @@ void Coordinator::OnStatusRequest(Sender from, const pb::StatusRequest& request)
   const auto prospect = request.has_go_on() ? OnGoOn(request.go_on()) : std::nullopt;
   Message reply;
   pb::Status& status = *reply.envelope.mutable_status() = Status(request);
+  status.set_certificates_end(host_.CertificatesEnd());
   if (prospect) *status.mutable_prospect() = *prospect;
   if (request.has_move() && sequencer_) status.set_move_refusal(sequencer_->OnMove(request.move()));
   host_.Send(from.peer, std::move(reply));
