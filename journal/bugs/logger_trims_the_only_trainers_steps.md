@@ -8,4 +8,4 @@
 
 **Test.** `tests/bugs/40-weighing-and-expiry/logger_trims_the_only_trainers_steps.py`.
 
-**Still open:** a worker that has pushed once, and then only reads, sets the pace. See `former_trainer_that_only_reads_trims_the_trainer.py` beside that test. Leaving out whoever has not pushed for some clocks would leave out the laggard of a pair too, and so end its trimming.
+A worker that had pushed once [still set the pace](former_trainer_that_only_reads_trims_the_trainer.md).

@@ -187,6 +187,15 @@ TEST_F(Fleets, ShortLastBatchesChangeNoOtherStepsWeight) {
   EXPECT_EQ(Weigh("a", 64), 3 * 64);  // The first of the next epoch.
 }
 
+TEST_F(Fleets, AShortBatchJustAfterARestartChangesNoOtherStepsWeight) {
+  Begin(kAsync, {"a", "b"});
+  Train({"a", "b"}, 3, 64);
+  Connect("a");
+  Weigh("a", 64);
+  Weigh("a", 2);
+  EXPECT_EQ(Weigh("b", 64), 2 * 64);
+}
+
 TEST_F(Fleets, RanksWithBatchesOfTheirOwnSizesShareOneDivisor) {
   Begin(kAsync, {"large", "small"});
   Weigh("small", 10);

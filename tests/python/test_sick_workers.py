@@ -1,5 +1,6 @@
 """One idle, stalled or slow worker must neither hold the others nor skew the model."""
 
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -97,3 +98,12 @@ def test_the_last_ranks_examples_weigh_the_same_as_the_others(up, mode):
     run_all(work, ranks)
     weights = cluster.observe("rows", np.arange(ranks * steps * batch)) * ranks * batch
     assert weights.reshape(ranks, 2, -1).mean(axis=2) == pytest.approx(1, abs=0.15)
+
+
+def test_a_wait_for_a_mode_names_the_workers_that_are_idle(up, capfd):
+    cluster = up(mode=3, patient=True)
+    with cluster.connect("idler") as worker:
+        worker.begin().push().wait()
+        with pytest.raises(subprocess.CalledProcessError):
+            cluster.run("mode", "lockstep", "--wait", "--timeout", 1)
+    assert "idler is at clock 1" in capfd.readouterr().err

@@ -1,5 +1,7 @@
 """What a step weighs outside lockstep."""
 
+from concurrent.futures import ThreadPoolExecutor, wait
+
 import pytest
 
 import paceline
@@ -53,6 +55,7 @@ def test_a_fleets_size_is_the_launchers_unless_the_script_gives_one(up, monkeypa
     job = up(mode="async").job
     with paceline.connect(job) as worker:
         assert worker.workers is None
+    monkeypatch.setenv("RANK", "2")
     monkeypatch.setenv("WORLD_SIZE", "4")
     with paceline.connect(job) as worker:
         assert (worker.workers, move_of(worker)) == (4, 0.25)
@@ -61,6 +64,33 @@ def test_a_fleets_size_is_the_launchers_unless_the_script_gives_one(up, monkeypa
         assert [move_of(worker, step) for step, _ in worker.steps(paceline.Pass("p", 1, 1))] == [1]
     with paceline.connect(job, workers=1) as worker:
         assert move_of(worker) == 1
+
+
+def test_a_size_with_no_rank_counts_only_once_the_job_has_had_a_second_worker(up, monkeypatch):
+    cluster = up(mode="async", patient=True)
+    cluster.run("set", "start_timeout=1")
+    monkeypatch.setenv("WORLD_SIZE", "8")
+    for _ in range(2):  # Its own earlier launch is no company.
+        with paceline.connect(cluster.job) as lone:
+            step = lone.begin()
+            with pytest.raises(paceline.InvalidArgument, match=r"\$WORLD_SIZE.*workers=1"):
+                move_of(lone, step)
+            lone.workers = 1
+            assert move_of(lone, step) == 1
+    cluster.run("set", "start_timeout=120")
+    with paceline.connect(cluster.job) as first, ThreadPoolExecutor() as pool:
+        move = pool.submit(move_of, first)
+        assert not wait([move], timeout=0.5).done
+        with paceline.connect(cluster.job):
+            assert move.result(60) == 0.125
+    with paceline.connect(cluster.job) as last:
+        assert move_of(last) == 0.125
+
+
+def test_a_size_with_no_rank_changes_nothing_in_a_job_that_is_in_lockstep(up, monkeypatch):
+    monkeypatch.setenv("WORLD_SIZE", "8")
+    with paceline.connect(up(mode="lockstep").job) as lone:
+        assert move_of(lone) == 1
 
 
 @pytest.mark.parametrize(("size", "cause"), [("", "rank 3"), ("0", "'0'"), ("four", "'four'")])

@@ -124,6 +124,22 @@ TEST_F(CarriedBeats, LostBundlesCostNoWorkerItsPlace) {
   Observe();
 }
 
+TEST_F(CarriedBeats, OneThatIsTooLongForAPacketGoesDirectly) {
+  StartOneHost();
+  Worker& neighbour = Neighbour();
+  int direct = 0;
+  int carried = 0;
+  job_->network().set_filter([&](const Process& from, const Process& to, const Message& it) {
+    if (&from != &neighbour || it.envelope.client_beat().commands().empty()) return Verdict::kPass;
+    ++(&to == aggregator_ ? carried : direct);
+    return Verdict::kDrop;  // Its command would be refused.
+  });
+  neighbour.StopJob(std::string(size_t{128} << 10, 'p'));
+  RunFor(200ms);
+  EXPECT_GT(direct, 0);
+  EXPECT_EQ(carried, 0);
+}
+
 class IdleObserver : public CarriedBeats {
  protected:
   void SetUp() override {

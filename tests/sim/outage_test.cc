@@ -36,6 +36,26 @@ class Outage : public WorkerStory {
             [&](const Process& from, const Process& to) { return &from == &late || &to == &late; });
   }
 
+  void IsolateServersForLong() {
+    plan_.settings.set_start_timeout(5);
+    Start(4);
+    IsolateServersFor(30s);
+    DelayReturnOf(worker(0));
+  }
+
+  void BreakAllWorkersConnections() {
+    Start(4);
+    const auto lost = [&](const Process& from, const Process& to) {
+      return IsWorker(from) || IsWorker(to);
+    };
+    LoseFor(timing::kConnectionUnanswered, lost);
+    for (const Worker& each : job_->workers()) {
+      job_->network().Disconnect(job_->ActiveCoordinator(), each.peer());
+    }
+    LoseFor(30s, lost);
+    DelayReturnOf(worker(0));
+  }
+
   void ExpectNoLoss() {
     AwaitProgress();
     EXPECT_EQ(deaths(), 0) << Events();
@@ -53,25 +73,13 @@ TEST_F(Outage, OfTheServersNetworkCostsALoneWorkerNoStep) {
 
 TEST_F(Outage, OfTheServersNetworkCostsNoStepHoweverLongItLasts) {
   SetImpatientLockstep();
-  plan_.settings.set_start_timeout(5);
-  Start(4);
-  IsolateServersFor(30s);
-  DelayReturnOf(worker(0));
+  IsolateServersForLong();
   ExpectNoLoss();
 }
 
 TEST_F(Outage, ThatBreaksTheConnectionsOfAllWorkersCostsNoStep) {
   SetImpatientLockstep();
-  Start(4);
-  const auto lost = [&](const Process& from, const Process& to) {
-    return IsWorker(from) || IsWorker(to);
-  };
-  LoseFor(timing::kConnectionUnanswered, lost);
-  for (const Worker& each : job_->workers()) {
-    job_->network().Disconnect(job_->ActiveCoordinator(), each.peer());
-  }
-  LoseFor(30s, lost);
-  DelayReturnOf(worker(0));
+  BreakAllWorkersConnections();
   ExpectNoLoss();
 }
 
@@ -99,6 +107,42 @@ TEST_F(Outage, IsNotWhatKilledWorkersAreTakenFor) {
   Await(
       "their deaths", [&] { return deaths() == 2; }, 12s);
 }
+
+// The same with the default timeouts, in each mode.
+class DefaultOutage : public Outage, public testing::WithParamInterface<int64_t> {
+ protected:
+  DefaultOutage() { plan_.bound = GetParam(); }
+};
+
+TEST_P(DefaultOutage, OfTheServersNetworkCostsNoStep) {
+  IsolateServersForLong();
+  ExpectNoLoss();
+}
+
+TEST_P(DefaultOutage, ThatBreaksAllConnectionsCostsNoStep) {
+  BreakAllWorkersConnections();
+  ExpectNoLoss();
+}
+
+TEST_P(DefaultOutage, DoesNotSaveAWorkerThatDiedInIt) {
+  Start(4);
+  IsolateServersFor(5s);
+  worker(0).CutPower();
+  IsolateServersFor(5s);
+  RunFor(15s);
+  EXPECT_EQ(deaths(), 1) << Events();
+  AwaitProgress();
+}
+
+TEST_P(DefaultOutage, OfMostWorkersMachinesForASecondCostsNoStep) {
+  Start(20);
+  for (int i = 2; i < 20; ++i) worker(i).Pause();
+  RunFor(1200ms);
+  for (int i = 2; i < 20; ++i) worker(i).Resume();
+  ExpectNoLoss();
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, DefaultOutage, testing::Values(kLockstep, 3, kAsync));
 
 }  // namespace
 }  // namespace paceline::sim

@@ -85,30 +85,59 @@ TEST_F(Patience, UnderABoundHoldsTheOthersForAboutASecond) {
       "the others to go on", [&] { return worker(1).begun() > begun + 3; }, 1300ms);
 }
 
-TEST_F(Patience, UnderABoundBearsOneLapseInAMinute) {
+TEST_F(Patience, UnderABoundBearsShortStallsUnlessTheWorkerWasJustGivenUp) {
   plan_.habits.redoes = true;
   Start(3);
-  const auto deaths_after_a_pause = [&] {
+  const auto deaths_after_a_pause = [&](Duration time) {
+    RunFor(2s);
     worker(0).Pause();
-    RunFor(800ms);
+    RunFor(time);
     worker(0).Resume();
     AwaitProgress();
     return deaths();
   };
-  EXPECT_EQ(deaths_after_a_pause(), 0);
+  for (int stall = 0; stall < 5; ++stall) EXPECT_EQ(deaths_after_a_pause(800ms), 0);
+  EXPECT_EQ(deaths_after_a_pause(1200ms), 1);
   RunFor(61s);
-  EXPECT_EQ(deaths_after_a_pause(), 0);
-  RunFor(2s);
-  EXPECT_EQ(deaths_after_a_pause(), 1);
+  EXPECT_EQ(deaths_after_a_pause(800ms), 1);
+  EXPECT_EQ(deaths_after_a_pause(1200ms), 2);
+  EXPECT_EQ(deaths_after_a_pause(800ms), 3);
 }
 
 TEST_F(Patience, DoesNotTakeAStallThatItBoreForTheWorkersPace) {
   plan_.pass_items = 1'000'000;
   Start(4);
+  SlowDown(50ms);
   worker(0).StallFor(800ms);
-  RunFor(62s);
+  RunFor(400ms);
+  worker(0).HangFrom(worker(0).begun() + 1);
+  const uint64_t saved = worker(0).saved();
+  Await("its long step", [&] { return worker(0).saved() > saved; });
   EXPECT_EQ(deaths(), 0) << Events();
-  EXPECT_GT(PaceAfter([&] { SlowDown(800ms); }), 0.94);
+  Await(
+      "its death", [&] { return deaths() == 1; }, 1300ms);
+}
+
+TEST_F(Patience, InAPassWithoutCatchUpIsAllOfTheStuckTimeout) {
+  plan_.pass_items = 1'000'000;
+  plan_.habits.catches_up = false;
+  Start(3);
+  worker(0).StallFor(9s);
+  RunFor(10s);
+  AwaitProgress();
+  EXPECT_EQ(deaths(), 0) << Events();
+}
+
+TEST_F(Patience, InLockstepOutlastsAChangeOfCoordinator) {
+  plan_.bound = kLockstep;
+  Start(2);
+  worker(0).Pause();
+  RunFor(500ms);
+  job_->ActiveCoordinator().Kill();
+  RunFor(9s);
+  EXPECT_EQ(deaths(), 0) << Events();
+  Await(
+      "its death", [&] { return deaths() == 1; }, 4s);
 }
 
 class OwnTime : public WorkerStory {

@@ -166,25 +166,41 @@ TEST_P(SlowBatch, GetsLongerWithEachRetryWhoeverTakesIt) {
 
 INSTANTIATE_TEST_SUITE_P(EveryMode, SlowBatch, testing::Values(kLockstep, 3, kAsync));
 
-using FlappingWorker = WorkerStory;
+class FlappingWorker : public WorkerStory {
+ protected:
+  // From now on it freezes as soon as it computes.
+  void Flap() {
+    if (!flaps_) return;
+    const bool freezes = worker(0).computing();
+    if (freezes) worker(0).Pause();
+    world_.After(freezes ? 1200ms : 10ms, [this, freezes] {
+      if (freezes) worker(0).Resume();
+      world_.After(60ms, [this] { Flap(); });
+    });
+  }
+
+  bool flaps_ = true;
+};
 
 TEST_F(FlappingWorker, IsKeptOutForLongerEachTime) {
   plan_.pass_items = 1'000'000;
   Start(4);
-  EXPECT_GT(PaceAfter([&] { SlowDown(1s); }), 0.95);
-  worker(0).habits().step_time = plan_.habits.step_time;
+  EXPECT_GT(PaceAfter([&] { Flap(); }), 0.95);
+  flaps_ = false;
   AwaitProgress(35s);
 }
 
 TEST_F(FlappingWorker, CanStillLeaveAndIsLetInWhenNobodyElseWorks) {
   plan_.pass_items = 1'000'000;
   Start(3);
-  SlowDown(1s);
+  Flap();
   Await(
       "four deaths", [&] { return deaths() == 4; }, 30s);
   RunFor(2s);
   EXPECT_THAT(worker(0).session().WaitingFor(), HasSubstr("again and again"));
   EXPECT_THAT(StatusOf("w0").kept_out(), HasSubstr("again and again"));
+  EXPECT_THAT(Events(), HasSubstr("w0 is kept out for now: it has held up the others"));
+  flaps_ = false;
   const uint64_t saved = worker(0).saved();
   worker(1).Leave();
   worker(2).Leave();
@@ -196,7 +212,7 @@ TEST_F(FlappingWorker, IsNotEveryWorkerOfAJobWithManySlowBatches) {
   plan_.pass_items = 2000;
   Start(4);
   for (Worker& each : job_->workers()) {
-    for (uint64_t item = 100; item < 2000; item += 100) each.StallOnItem(item, 700ms);
+    for (uint64_t item = 100; item < 2000; item += 100) each.StallOnItem(item, 1200ms);
   }
   for (int i = 0; i < 100; ++i) {
     RunFor(300ms);

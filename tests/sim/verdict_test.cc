@@ -47,6 +47,10 @@ Trait Is(Beat::Activity activity) {
 Trait Is(Beat::StepKind kind) {
   return [=](Case& one) { one.worker.set_step_kind(kind); };
 }
+Trait Usually(Duration cycle) {
+  return [=](Case& one) { one.worker.set_usual_seconds(static_cast<float>(ToSeconds(cycle))); };
+}
+void OpensLoop(Case& one) { one.worker.set_opens_loop(true); }
 void Unawaited(Case& one) { one.it.waited.reset(); }
 void Starting(Case& one) { one.record.set_has_pushed(false); }
 void Parked(Case& one) { one.record.set_state(pb::WorkerRecord::PARKED); }
@@ -97,6 +101,7 @@ TEST(Verdict, OnSilence) {
           {"under a bound", {}, 1s, "silent for 1.0 s"},
           {"again", {again}, 500ms, "silent for 0.5 s"},
           {"unawaited", {Unawaited, again}, 10s, "silent for 10.0 s"},
+          {"before a newcomer", {Unawaited, Is(&E::holds_newcomer)}, 1s, "silent for 1.0 s"},
           {"parked", {Unawaited, Parked, Is(Beat::PAUSED)}, 10s, "silent for 10.0 s"},
           {"in lockstep", {lockstep, again}, 10s, "silent for 10.0 s"},
           {"in lockstep, unconnected",
@@ -126,10 +131,16 @@ TEST(Verdict, OnAStep) {
              {With(&E::cycle, 1s)},
              6s,
              "its step had taken 6.0 s, and others waited"},
-            {"of a laggard",
-             {With(&E::own_cycle, 1s)},
-             3s,
-             "its step had taken 3.0 s, and others waited"},
+            {"of a laggard", {Usually(1s)}, 3s, "its step had taken 3.0 s, and others waited"},
+            {"of a very slow one",
+             {Usually(8s)},
+             24s,
+             "its step had taken 24.0 s, and others waited"},
+            {"of one in lockstep",
+             {Usually(8s), Is(&E::lockstep)},
+             24s,
+             "others waited 24.0 s for one step"},
+            {"a loop's first", {OpensLoop}, 2s, "its step had taken 2.0 s, and others waited"},
             {"lost", {Is(Beat::SKIPPABLE)}, 2s, "its step had taken 2.0 s, and others waited"},
             {"first", {Is(Beat::SKIPPABLE), Starting}, 120s, "others waited 120.0 s for one step"},
             {"without catch-up", {Is(Beat::EVERY_CLOCK)}, 10s, stuck},

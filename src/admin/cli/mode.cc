@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "admin/cli/action.h"
 #include "admin/cli/output.h"
 #include "admin/status/status_wait.h"
@@ -23,13 +25,30 @@ std::string Describe(const SwitchWait& wait) {
   return text + ".";
 }
 
+// An idle worker holds nobody up, so the job itself does not name it.
+std::string DescribeGoal(const pb::Status& status, Clock boundary) {
+  constexpr size_t kWorkersNamed = 3;
+  std::vector<std::string> behind;
+  for (const pb::Status::Worker& worker : status.workers()) {
+    if (worker.state() == pb::WorkerRecord::LIVE && worker.next_clock() < boundary)
+      behind.push_back(fmt::format("{} is at clock {}", worker.name(), worker.next_clock()));
+  }
+  if (behind.size() > kWorkersNamed + 1) {
+    behind[kWorkersNamed] = fmt::format("and {} more are behind", behind.size() - kWorkersNamed);
+    behind.resize(kWorkersNamed + 1);
+  }
+  if (behind.empty() && status.active()) behind.emplace_back("no worker is taking steps");
+  return fmt::format("every worker to reach clock {}{}{}", boundary, behind.empty() ? "" : ": ",
+                     fmt::join(behind, ", "));
+}
+
 // The timeout counts from the last time that the minimum clock moved.
 void Follow(const ModeOptions& options, Operator& connection, Clock boundary) {
   Time next_line = std::chrono::steady_clock::now() + 1s;
+  pb::Status status;
   for (Clock minimum = -1; minimum < boundary;) {
-    const pb::Status status = WaitForStatus(
-        connection, fmt::format("every worker to reach clock {}", boundary),
-        FromSeconds(options.timeout),
+    status = WaitForStatus(
+        connection, DescribeGoal(status, boundary), FromSeconds(options.timeout),
         [&](const pb::Status& now) { return !now.schedule().empty() && now.minimum() > minimum; });
     minimum = status.minimum();
     if (options.json || minimum >= boundary || std::chrono::steady_clock::now() < next_line)

@@ -20,7 +20,8 @@ std::string DescribeSettings() {
       {"window", "Steps that a worker may have pushed and not yet saved."},
       {"silent_timeout",
        "A silent worker is declared dead after this, if others wait for it outside lockstep, or "
-       "in lockstep once its connection is lost. Half of it does if its process has ended, or it has just held them before."},
+       "in lockstep once its connection is lost. Half of it does if its process has ended, or it "
+       "has just been given up before."},
       {"idle_timeout", "The same, in lockstep or if nobody waits."},
       {"stuck_timeout",
        "How long others wait for one step of a worker that still sends heartbeats,\n    "

@@ -26,8 +26,9 @@ pb::Status WaitForStatus(Operator& connection, std::string_view goal, Duration t
     return status.active() && done(status);
   };
   if (PollUntil(reached, timeout)) return status;
-  throw Unavailable(fmt::format("waited {:.0f} s for {}. The job says: {}", ToSeconds(timeout),
-                                goal, status.waiting_for()));
+  throw Unavailable(
+      fmt::format("waited {:.0f} s for {}{}{}", ToSeconds(timeout), goal,
+                  status.waiting_for().empty() ? "" : ". The job says: ", status.waiting_for()));
 }
 
 }  // namespace paceline

@@ -1,10 +1,8 @@
-"""A worker pushes one step, and from then on only reads, every 0.5 s. The only trainer's steps are
-cut to 1 micro-batch of 8. With --control that worker has never pushed.
+"""A worker pushes one step, and from then on only reads, every 0.5 s. The only trainer's steps must
+keep their 8 micro-batches. With --control that worker has never pushed.
 
 Promise: docs/modes.md, that only a laggard's step is trimmed.
 """
-
-# Open: the pace leaves out only workers that have never pushed.
 
 import subprocess
 import sys

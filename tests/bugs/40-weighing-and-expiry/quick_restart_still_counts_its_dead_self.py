@@ -1,11 +1,10 @@
-"""A job's only worker, with no name, is killed and started again at once. Its steps in the next
-half second have half their weight in async. With --patient the job has silent_timeout=30, the
-restart comes after 2 s, and that lasts 10 s. The control waits until it is given up.
+"""A job's only worker, with no name, is killed and started again at once. Its steps must have their
+whole weight in async. With --patient the job has silent_timeout=30, and the restart comes after
+2 s. The control waits until the first process is given up.
 
 Promise: docs/modes.md, that a job's only worker trains as in lockstep.
 """
 
-# Open: an ended process counts for half of silent_timeout.
 # Variants: --patient
 
 import subprocess

@@ -1,13 +1,8 @@
-"""In lockstep, a change of coordinator cuts a stalled worker's 10 s to about 2.
+"""Two workers train in lockstep, and one is frozen for 6 s. The other must wait for it, also if the
+active coordinator is stopped meanwhile, as in a rolling restart. With --control it is not.
 
-Two workers train in lockstep, and one is frozen for 6 s. That is borne: the other waits, and every
-clock has both. But if the active coordinator is stopped meanwhile, as in a rolling restart, its
-successor declares the frozen worker dead after 1 s, though its connections all stand. Its step is
-dropped, and the other takes the next clocks alone, which changes lockstep's result. With --control
-no coordinator is stopped.
+Promise: docs/promises.md (When the fleet goes on without a worker)
 """
-
-# Open: a new coordinator takes a frozen worker for one with no connection.
 
 import signal
 import subprocess

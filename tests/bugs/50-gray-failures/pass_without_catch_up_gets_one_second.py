@@ -1,11 +1,8 @@
-"""In a pass, `catch_up=False` does not give a step its `stuck_timeout`.
+"""Three workers share a pass with catch_up=False, at 0.05 s a step. One step takes 4 s, which is
+within `stuck_timeout`, so it must be saved. With --control each has its own batches.
 
-Three workers share a pass with catch_up=False, at 0.05 s a step. One step of one worker takes 4 s.
-The worker is declared dead after 1 s and the step is dropped, though the manual gives it 10 s. With
---control each has its own batches, with the same option, and the step is saved.
+Promise: docs/promises.md (When the fleet goes on without a worker)
 """
-
-# Open: every step of a pass counts as one that may be passed over.
 
 import threading
 import time

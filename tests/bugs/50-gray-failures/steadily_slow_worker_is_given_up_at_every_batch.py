@@ -1,18 +1,12 @@
-"""A worker whose steps all take the same time is declared dead at every new batch, for as long as
-the others train, though it should get three of its own steps.
+"""Three workers take 0.1 s a step, and a fourth always 1.5 s. Each has its own batches. Once the
+slow one has shown its pace, its steps must be saved.
 
-Three workers take 0.1 s a step, and a fourth always 1.5 s. Each has its own batches. The slow one's
-first step is dropped, since its pace is not known yet, and the retry is saved. But every later
-batch is dropped too, within a second, and computed again as a retry. The deaths count as strikes,
-so the worker is also kept out for 2, 8 and then 30 s at a time. It saves 3 batches in 30 s, not 20.
+With --logger the job has just that trainer, and a worker that only reads, every 0.1 s. With
+--control the slow worker takes one step before the others start.
 
-With --logger the job has just two workers: that trainer, and one that only reads, every 0.1 s. The
-job's only trainer is then kept out for 30 s after each batch. In a plain `steps()` loop, a worker
-that has slowed to 3.5 s loses every second step for good. With --control the slow worker takes one
-step before the others start, and then loses none.
+Promise: docs/promises.md (When the fleet goes on without a worker)
 """
 
-# Open: the job learns no pace from a retry.
 # Variants: --logger
 
 import subprocess

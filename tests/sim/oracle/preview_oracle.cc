@@ -93,7 +93,9 @@ bool IsBuiltOn(const History& history, Version version, const Rows& values, Shar
       const double rise = cells[cell] - model.Value(table, cell);
       if (table == kWeights) {
         if (!hinted.empty()) return false;  // Those steps may have left this row cold.
-        if (!CouldBeTrained(-rise, unsaved, cell, kRounding + model.Slack(table, cell)))
+        // The preview stores its own update in 16 bits too.
+        const double packing = model.IsPacked(table) ? kOneRounding * std::abs(cells[cell]) : 0;
+        if (!CouldBeTrained(-rise, unsaved, cell, kRounding + packing + model.Slack(table, cell)))
           return false;
         continue;
       }

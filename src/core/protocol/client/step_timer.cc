@@ -1,6 +1,7 @@
 #include "core/protocol/client/step_timer.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "core/protocol/timing/workers.h"
@@ -14,6 +15,10 @@ constexpr double kSlack = 0.1;
 // whole micro-batch, so where those are long it does not pay to save a small part of one.
 constexpr double kLeastSlackInLockstep = 0.04;
 constexpr int kMicroBatchesPerSlack = 5;
+// Nobody has waited for a dropped step, which may have hung for any time. So it counts as no longer
+// than this, or than so many usual ones.
+constexpr Duration kLongestDropped = 10s;
+constexpr int kGrowthByDropped = 3;
 
 }  // namespace
 
@@ -47,10 +52,19 @@ Duration StepTimer::End(Time now, double done, bool counts) {
                       ? std::max(elapsed + micro_batch_, FromSeconds(ToSeconds(elapsed) / done))
                       : elapsed;
     if (counts) cycle_ = input_ + whole_step_;
+    NoteCycle(input_ + whole_step_, counts);
   }
   input_ = {};
   input_since_ = now;
   return elapsed;
+}
+
+void StepTimer::NoteCycle(Duration cycle, bool counts) {
+  if (!counts) cycle = std::min(cycle, std::max(kLongestDropped, kGrowthByDropped * usual_));
+  latest_.at(cycles_++ % latest_.size()) = cycle;
+  auto longest = latest_;
+  std::ranges::sort(longest, std::greater());
+  usual_ = longest.at(cycles_ > 1 ? 1 : 0);
 }
 
 Duration StepTimer::EndInput(Time now) {

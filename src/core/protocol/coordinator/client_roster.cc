@@ -70,8 +70,8 @@ void ClientRoster::Check(Peer from, const pb::ClientBeat& beat) const {
   if (seats.size() > kMostSeats || std::ranges::any_of(seats, is_long)) {
     throw InvalidArgument("a worker names too many barriers, or one with too long a name");
   }
-  for (const float number : {worker.step_seconds(), worker.cycle_seconds(), beat.memory().share(),
-                             beat.memory().granted_share()}) {
+  for (const float number : {worker.step_seconds(), worker.cycle_seconds(), worker.usual_seconds(),
+                             beat.memory().share(), beat.memory().granted_share()}) {
     if (!std::isfinite(number)) throw InvalidArgument("a step's time or size is not finite");
   }
   for (const pb::Command& command : beat.commands()) {
@@ -279,7 +279,27 @@ std::optional<pb::Join> ClientRoster::JoinOf(const Client& client) const {
   if (client.hung_up) return std::nullopt;
   // One that is closing must join before it can leave.
   if (client.kept_out && !client.beat.worker().leaving()) return std::nullopt;
+  if (AwaitsGoneTrainers(client)) return std::nullopt;
   return screen_.JoinOf(client.peer, client.beat);
+}
+
+bool ClientRoster::AwaitsGoneTrainers(const Client& client) const {
+  const pb::WorkerBeat& worker = client.beat.worker();
+  if (!worker.has_join_replacing() || worker.leaving() || client.hung_up || ledger_.InLockstep())
+    return false;
+  const pb::WorkerRecord* own = ledger_.FindWorker(worker.name());
+  if (own != nullptr && (own->session() == client.peer || HasPlace(*own))) return false;
+  bool has_trainers = false;
+  for (const auto members : {ledger_.live(), ledger_.parked()}) {
+    for (const Ledger::Member member : members) {
+      const pb::WorkerRecord& record = ledger_.record(member);
+      if (record.part().only_watches()) continue;
+      const Client* its = Find(record.session());
+      if (its != nullptr && its->beat.sequence() > 0 && !its->hung_up) return false;
+      has_trainers = true;
+    }
+  }
+  return has_trainers;
 }
 
 std::optional<pb::Arrival> ClientRoster::ArrivalOf(const Client& client) const {

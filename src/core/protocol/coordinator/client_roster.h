@@ -61,11 +61,6 @@ struct Client {
     std::optional<Time> last_at;
     Duration keep_out{};
   };
-  struct Lapse {
-    std::optional<Time> last_at;
-    std::pair<MemberId, uint64_t> first_in;  // Its membership, and its steps so far.
-    Duration cycle_before{};                 // A stall that was borne must not pass for its pace.
-  } lapse;
   std::optional<Hearing::Span> waited;  // By the others, while they wait for it.
   Clock waited_on_at = 0;
   Task task;

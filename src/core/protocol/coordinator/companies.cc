@@ -29,6 +29,17 @@ uint32_t MostAtOnce(const std::vector<const Client*>& clients) {
   return static_cast<uint32_t>(most);
 }
 
+bool HasHadFleet(const Ledger& ledger) {
+  int trainers = 0;
+  for (const auto members : {ledger.live(), ledger.parked()}) {
+    for (const Ledger::Member member : members) {
+      if (!ledger.record(member).part().only_watches() && ++trainers > 1) return true;
+    }
+  }
+  return std::ranges::any_of(ledger.state().fleet().spans(),
+                             [](const auto& span) { return span.workers() > 1; });
+}
+
 }  // namespace
 
 bool Companies::IsIdleTimeoutOver(Duration since) const {
@@ -88,6 +99,9 @@ uint32_t Companies::SharersOf(const std::string& pass) const {
 void Companies::FillView(const Client& client, pb::View::Fleet& fleet) const {
   const pb::WorkerBeat& beat = client.beat.worker();
   if (!beat.pass().empty()) fleet.set_sharers(SharersOf(beat.pass()));
+  if (HasHadFleet(ledger_)) return;
+  fleet.mutable_solitude()->set_start_timeout(ledger_.state().settings().start_timeout());
+  fleet.mutable_solitude()->set_has_run_apart(ledger_.state().fleet().has_run_apart());
 }
 
 }  // namespace paceline

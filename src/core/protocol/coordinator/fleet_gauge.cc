@@ -1,6 +1,8 @@
 #include "core/protocol/coordinator/fleet_gauge.h"
 
 #include <algorithm>
+#include <functional>
+#include <iterator>
 #include <utility>
 
 #include "core/base/median.h"
@@ -11,10 +13,11 @@ namespace paceline {
 namespace {
 
 // 0 unless half of the workers have one.
-float MedianOf(const std::vector<Client*>& workers, float (pb::WorkerBeat::*field)() const) {
+float MedianOf(const std::vector<Client*>& workers, const auto& seconds_of) {
   std::vector<float> values;
   for (const Client* worker : workers) {
-    if (const float value = (worker->beat.worker().*field)(); value > 0) values.push_back(value);
+    if (const float value = std::invoke(seconds_of, worker->beat.worker()); value > 0)
+      values.push_back(value);
   }
   return values.empty() || 2 * values.size() < workers.size() ? 0 : LowerMedian(std::move(values));
 }
@@ -36,14 +39,16 @@ void FleetGauge::Review() {
 
 void FleetGauge::MeasurePace(const std::vector<Client*>& live) {
   median_step_seconds_ = MedianOf(live, &pb::WorkerBeat::step_seconds);
-  // Steps are trimmed to the pace, and one that only reads is nobody's measure.
+  // A step that only reads, or is empty, is no measure for those that train.
   std::vector<Client*> trainers;
-  for (const Ledger::Member member : ledger_.live()) {
-    const pb::WorkerRecord& worker = ledger_.record(member);
-    if (!worker.part().only_watches()) trainers.push_back(&clients_.Of(worker));
-  }
+  std::ranges::copy_if(live, std::back_inserter(trainers),
+                       [](const Client* client) { return !client->beat.worker().watches(); });
   pace_seconds_ = trainers.size() < 2 ? 0 : MedianOf(trainers, &pb::WorkerBeat::step_seconds);
-  const float cycle = MedianOf(live, &pb::WorkerBeat::cycle_seconds);
+  const std::vector<Client*>& measure = trainers.empty() ? live : trainers;
+  usual_step_ = FromSeconds(MedianOf(measure, [](const pb::WorkerBeat& beat) {
+    return std::min(beat.step_seconds(), beat.usual_seconds());
+  }));
+  const float cycle = MedianOf(measure, &pb::WorkerBeat::cycle_seconds);
   if (cycle > 0 || live.empty()) cycle_ = FromSeconds(cycle);
 }
 

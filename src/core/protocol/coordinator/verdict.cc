@@ -22,12 +22,18 @@ constexpr int kCyclesToPassOver = 6;
 constexpr int kOwnCyclesToPassOver = 3;
 constexpr Duration kLeastWaitToPark = 200ms;
 constexpr Duration kLeastWaitToPassOver = 500ms;
-// For a step that no loop would redo, and between the steps of a loop that skips no clock.
+// For a step that no loop would redo, for a loop's first, which may wait for its input to start,
+// and between the steps of a loop that skips no clock.
 constexpr Duration kLeastWaitToSurprise = 2s;
 constexpr int kRetryGrowth = 4;
-// A healthy worker on a busy machine stalls now and then, and a sick one again and again. So a
-// first lapse is borne this many times as long. See journal/judging-workers.md.
+// A healthy worker on a busy machine stalls now and then, and a sick one is given up again and
+// again. So one that has not been of late is borne this many times as long. See
+// journal/a-workers-own-pace.md.
 constexpr int kFirstLapse = 2;
+
+Duration OwnPatience(const WorkerEvidence& it) {
+  return kOwnCyclesToPassOver * FromSeconds(it.beat.worker().usual_seconds());
+}
 
 // Only a new process needs time to start. One that rejoins has started already. The first step
 // lasts until it is ready, or the time that it took would count against its upload.
@@ -60,7 +66,8 @@ WorkerVerdict JudgeSilence(const WorkerEvidence& it) {
   const pb::Settings& settings = it.state.settings();
   const Duration brief = ForFleet(FromSeconds(settings.silent_timeout()), it.live_workers);
   const Duration patient = ForFleet(FromSeconds(settings.idle_timeout()), it.live_workers);
-  WorkerVerdict verdict;
+  const Duration awaited =
+      std::max(brief / kFirstLapse + Excuse(it), it.has_lapsed ? 0s : brief + it.allowance);
   Duration limit = patient + Excuse(it);
   if (it.quit) {
     // Even if nobody waits, since it would count in the weight of its successor's steps.
@@ -68,12 +75,11 @@ WorkerVerdict JudgeSilence(const WorkerEvidence& it) {
   } else if (it.waited && it.lockstep && it.connected) {
     limit = std::max(limit, brief + Excuse(it));  // To go on would change the result.
   } else if (it.waited) {
-    limit = brief / kFirstLapse + Excuse(it);
-    verdict.lapses = it.silence > limit;
-    if (!it.has_lapsed) limit = std::max(limit, brief + it.allowance);
+    limit = awaited;
+  } else if (it.holds_newcomer) {
+    limit = std::min(limit, awaited);
   }
-  if (it.silence > limit) verdict.death = fmt::format("silent for {:.1f} s", ToSeconds(it.silence));
-  return verdict;
+  return {it.silence > limit ? fmt::format("silent for {:.1f} s", ToSeconds(it.silence)) : ""};
 }
 
 // Of a worker that has no step open, or has set it aside.
@@ -102,12 +108,12 @@ bool MayBePassedOver(const WorkerEvidence& it) {
     return false;
   }
   // A step that would be lost is not given up for a stall that has cost nobody anything yet.
-  const bool expendable =
-      beat.step_kind() == Beat::REDONE ||
-      (beat.step_kind() == Beat::SKIPPABLE && !IsStarting(it) && it.waited > kLeastWaitToSurprise);
+  const Duration least = (it.has_lapsed ? 1 : kFirstLapse) * kLeastWaitToPassOver;
+  const bool has_cost = it.waited > kLeastWaitToSurprise;
+  const bool expendable = (beat.step_kind() == Beat::REDONE && (has_cost || !beat.opens_loop())) ||
+                          (beat.step_kind() == Beat::SKIPPABLE && !IsStarting(it) && has_cost);
   return expendable && it.time_on_task - it.allowance >
-                           std::max({kLeastWaitToPassOver, kCyclesToPassOver * it.cycle,
-                                     kOwnCyclesToPassOver * it.own_cycle});
+                           std::max({least, kCyclesToPassOver * it.cycle, OwnPatience(it)});
 }
 
 // Of a worker that is heard, and that others have waited for.
@@ -119,21 +125,20 @@ WorkerVerdict JudgeWait(const WorkerEvidence& it) {
   }
   if (beat.activity() == Beat::PAUSED) return {};
   const bool in_step = beat.activity() == Beat::IN_STEP;
-  const bool lapses = in_step && MayBePassedOver(it);
-  if (lapses &&
-      (it.has_lapsed || it.time_on_task - it.allowance > kFirstLapse * kLeastWaitToPassOver)) {
+  if (in_step && MayBePassedOver(it)) {
     return {.death = fmt::format("its step had taken {:.1f} s, and others waited",
                                  ToSeconds(it.time_on_task)),
-            .lapses = true,
+            .is_excused = beat.opens_loop(),
             .slow_items = beat.offered_items()};
   }
   // A long batch looks like one that hangs. So each try ends, and the next gets longer.
   const bool retries = beat.step_kind() == Beat::RETRY && (in_step || beat.staging());
   const uint32_t retry = retries ? LostRetries(it) + 1 : 0;
-  const double limit = std::max(ToSeconds(it.stuck_after) * std::pow(kRetryGrowth, retry),
+  const double limit = std::max(retries ? ToSeconds(it.stuck_after) * std::pow(kRetryGrowth, retry)
+                                        : ToSeconds(std::max(it.stuck_after, OwnPatience(it))),
                                 IsStarting(it) ? it.state.settings().start_timeout() : 0);
   const double waited = ToSeconds(it.waited.value_or(0s));
-  if (waited <= limit) return {.lapses = lapses};
+  if (waited <= limit) return {};
   return {
       .death = fmt::format("others waited {:.1f} s for {}", waited,
                            retries ? fmt::format("try {} of one batch", retry + 1) : "one step"),
@@ -161,7 +166,6 @@ WorkerVerdict Judge(const WorkerEvidence& it) {
   // It has nothing to lose, so it need not agree as one does that is parked.
   if (idles && it.record.awaited()) return {"it has paused or stopped, and others waited"};
   WorkerVerdict verdict = it.waited > 0s && !it.servers_at_fault ? JudgeWait(it) : WorkerVerdict();
-  verdict.lapses = verdict.lapses || of_silence.lapses;
   verdict.parks = idles;
   return verdict;
 }

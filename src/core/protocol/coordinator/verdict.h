@@ -31,8 +31,7 @@ struct WorkerEvidence {
 
   std::optional<Duration> waited;  // By the others, if they wait for it.
   Duration time_on_task{};
-  Duration own_cycle{};
-  bool has_lapsed = false;      // Of late, in an earlier step.
+  bool has_lapsed = false;      // The others have had to go on without it of late.
   bool holds_newcomer = false;  // See ClientRoster::AwaitsGoneTrainers.
   uint32_t lost_retries = 0;
   bool others_go_on = false;  // Those who have pushed the lowest clock, though it has paused.
@@ -43,7 +42,6 @@ struct WorkerEvidence {
 
 struct WorkerVerdict {
   std::string death;        // Why the next round should declare it dead.
-  bool lapses = false;      // It has stalled for long enough to die of it, had it lapsed before.
   bool is_excused = false;  // That death is no strike against it.
   bool parks = false;
   uint64_t slow_items = 0;  // Those of a step that took too long.

@@ -82,12 +82,14 @@ Span NoteTurn(Spans& spans, uint64_t turn, const Span& present) {
 
 // An epoch's short last batch leaves it as it is, and batches of many sizes give their mean. A
 // larger size than before counts at once, since it would move the weights too far.
-double UsualBatch(std::vector<uint64_t> batches) {
+double UsualBatch(std::vector<uint64_t> batches, uint32_t rules) {
   const uint64_t last = batches.back();
   const auto earlier =
       std::find_if(batches.rbegin(), batches.rend(), [&](uint64_t batch) { return batch != last; });
   if (std::all_of(earlier, batches.rend(), [&](uint64_t batch) { return batch < last; }))
     return static_cast<double>(last);
+  if (batches.size() == 2 && rules >= kRulesWithFirstBatches)
+    return static_cast<double>(batches[0]);
   const double mean =
       std::accumulate(batches.begin(), batches.end(), 0.0) / static_cast<double>(batches.size());
   return std::max(mean, static_cast<double>(LowerMedian(std::move(batches))));
@@ -104,7 +106,7 @@ void NoteBatch(pb::FleetPart& part, uint64_t weight, const pb::LedgerState& stat
   if (weight > 0) {
     if (batches.size() == kBatchesKept) batches.erase(batches.begin());
     batches.Add(weight);
-    part.set_usual_batch(UsualBatch({batches.begin(), batches.end()}));
+    part.set_usual_batch(UsualBatch({batches.begin(), batches.end()}, state.rules()));
     MarkActive(part, state);
   }
   part.set_only_watches(batches.empty());
