@@ -22,6 +22,18 @@ A greeting costs one write, on the thread that also sends the heartbeats. So a s
 A thread begins one TLS handshake in each turn of its loop, and serves all that are under way, so those end first and no slow client holds a place.
 After the greeting, both ends wait for up to a minute, as long as the other's machine answers TCP's probes. No deadline counts against the other end while its bytes lie unread here.
 
+## What it gains
+
+600 workers started at once beside a local job of four shards, with TLS, and trained as soon as they were in. All shared a few cores of a crowded machine. Each row is one pair of runs, side by side.
+
+| cores | joined after | before | now |
+|---|---|---|---|
+| 3 | 60 s | 190, with 6 false changes of primary | 471, with none |
+| 2 | 92 s | 303 | 278 |
+| 2, only waiting longer | 92 s | 258 | 140 |
+
+On two cores the workers that are in probably leave the servers' greeters too little of a core for any order to help.
+
 ## What it costs
 
 A stranger that has sent a greeting may keep one of a port's places for a minute and not 5 s. That holds only while places are free: a full port ends those that are over 5 s old.

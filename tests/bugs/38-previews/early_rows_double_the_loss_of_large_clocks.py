@@ -14,6 +14,7 @@ import logging
 import sys
 import time
 from pathlib import Path
+from types import MappingProxyType
 
 import torch
 from torch import nn
@@ -61,7 +62,7 @@ class Uncentred(Task):
 
 
 class Shops(Task):
-    convert = {"optimizer": paceline.WhitenedAdagrad(lr=0.05)}
+    convert = MappingProxyType({"optimizer": paceline.WhitenedAdagrad(lr=0.05)})
 
     def __init__(self):
         super().__init__()
@@ -86,8 +87,10 @@ class Shops(Task):
 
 
 class Counts(Task):
-    convert = {"sparse_updates": True}
-    options = {"clamp": {"users.weight": (1e-3, None), "items.weight": (1e-3, None)}}
+    convert = MappingProxyType({"sparse_updates": True})
+    options = MappingProxyType(
+        {"clamp": {"users.weight": (1e-3, None), "items.weight": (1e-3, None)}}
+    )
 
     def __init__(self):
         super().__init__()
@@ -174,7 +177,9 @@ def train(task, **options):
 
 def main():
     tasks = Uncentred, Shops, Counts, LargeBatch
-    options = {"preview": False} if "--no-preview" in sys.argv else {"exact": verdict.CONTROL}
+    options = MappingProxyType(
+        {"preview": False} if "--no-preview" in sys.argv else {"exact": verdict.CONTROL}
+    )
     is_worse = False
     for task in [it for it in tasks if it.__name__ in sys.argv] or [LargeBatch]:
         exact, default = train(task, exact=True), train(task, **options)

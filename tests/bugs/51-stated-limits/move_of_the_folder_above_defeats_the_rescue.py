@@ -1,6 +1,6 @@
-"""Root moves `run`, the folder above the running job `run/job1`, to another file system: a copy, two
-more saved steps, and the deletion, which takes the replicas' hard links too. They must write their
-files out all the same. The control moves only `run/job1`.
+"""Root moves `run`, the folder above the running job `run/job1`, to another file system: a copy,
+two more saved steps, and the deletion, which takes the replicas' hard links too. They must write
+their files out all the same. The control moves only `run/job1`.
 
 Promise: P1, P6, and `paceline down --help`
 """
