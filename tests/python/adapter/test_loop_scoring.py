@@ -123,16 +123,15 @@ def test_unequal_ranks_come_to_the_end_of_a_cycle_that_is_sized_for_their_mean(j
 
 
 @pytest.mark.parametrize("source", ["own", "pass"])
-def test_scoring_may_go_past_a_schedules_end_but_training_may_not(worker, source):
+def test_past_a_cycles_end_scoring_leaves_it_and_training_has_its_last_rate(worker, source, caplog):
     model, optimizer = wrap(worker)
     cycle = OneCycleLR(optimizer, 1, 6, cycle_momentum=False)
     assert places(model, optimizer, cycle, items("all")) == list(range(6))
     score(model, optimizer, items("held out") if source == "pass" else share_of(1))
     assert cycle.last_epoch == 6
-    before = in_job(worker.job)
-    with pytest.raises(ValueError, match="Tried to step"):
-        places(model, optimizer, cycle, share_of(0), skips=1)
-    assert in_job(worker.job) == before
+    assert "stays at its last rate" not in caplog.text
+    assert places(model, optimizer, cycle, share_of(0), skips=1) == [5, 5]
+    assert "stays at its last rate" in caplog.text
 
 
 def test_a_rollback_in_a_loops_first_batch_only_takes_the_loop_back(job, worker, tmp_path):

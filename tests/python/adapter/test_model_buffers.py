@@ -378,3 +378,14 @@ def test_a_tensor_that_a_module_puts_in_a_buffers_place_is_never_written_to(work
         model.level = batch
         optimizer.skip() if batch == 2 else optimizer.step()
     assert (data.flatten().tolist(), model.level.item()) == ([0, 1, 2], 1)
+
+
+def test_a_summed_buffer_leaves_out_only_what_is_not_finite(worker):
+    (model := nn.Linear(1, 1)).register_buffer("sums", torch.zeros(2))
+    inner = torch.optim.SGD(model.parameters(), 1)
+    optimizer = pt.Optimizer(inner, model, worker, buffers={"sums": "sum"})
+    for value in optimizer.steps([1, torch.nan, 2]):
+        model(torch.ones(1)).sum().backward()
+        model.sums += torch.tensor([value, 1])
+        optimizer.step()
+    assert model.sums.tolist() == [3, 3]

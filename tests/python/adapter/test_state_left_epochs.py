@@ -1,7 +1,7 @@
 """A `break` and an error look alike, so neither ends epochs()."""
 
 import threading
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import pytest
 import torch
@@ -163,3 +163,34 @@ def test_a_rank_0_that_had_ended_before_is_awaited_by_a_rank_of_a_new_launch(
     error = paceline.Unavailable if has_been_there else paceline.InvalidArgument
     with launch(job, rank=1, workers=2) as made, pytest.raises(error, match="rank 0"):
         list(made[1].epochs("run", 1, timeout=2))
+
+
+@pytest.mark.parametrize("breaks", [{0}, {1}, {0, 1}])
+def test_a_stop_before_a_break_is_committed_as_the_script_ends(job, breaks):
+    def script(model, optimizer, rank):
+        for epoch in optimizer.epochs("run", 3, state := {"verdicts": 0}):
+            together.wait(120)
+            train(model, optimizer, items(f"epoch {epoch}"))
+            state["verdicts"] += 1
+            if rank in breaks:
+                optimizer.stop_job()
+                break
+        return state, rows_of(model)
+
+    together = threading.Barrier(2)
+    for _ in range(2):
+        assert on_ranks(job, script, run="monday") == [({"verdicts": 1}, [1] * ROWS)] * 2
+    with launch(job, run="tuesday") as made:
+        train(*made, items("tuesday"))
+
+
+def test_a_verdict_that_fails_after_its_stop_runs_again(job):
+    seen = []
+    for _ in range(2):
+        with suppress(Crash), closing(paceline.connect(job)) as worker:
+            _, optimizer = wrap(worker)
+            for epoch in optimizer.epochs("run", 3):
+                seen.append(epoch)
+                optimizer.stop_job()
+                raise Crash
+    assert seen == [0, 0]

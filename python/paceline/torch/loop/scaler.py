@@ -1,6 +1,7 @@
 """Keeps a script's GradScaler where DDP's would be, which sees every rank's overflows."""
 
 import math
+from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -36,9 +37,9 @@ class Scaler:
         scaler: GradScaler | None,
         optimizer: torch.optim.Optimizer,
         gradients: Gradients,
-        is_restart: bool,
+        first_clock: Callable[[object, int], float],
     ) -> None:
-        self._is_restart = is_restart
+        self._first_clock = first_clock
         self._scaler, self._optimizer, self._gradients = scaler, optimizer, gradients
         self._own = LossScale(_NO_SCALE, 0, False)  # For the step in hand, or else the next.
         self._is_finite: bool | None = None  # What is in .grad, once that is unscaled.
@@ -58,11 +59,13 @@ class Scaler:
         has_begun, self._has_begun = self._has_begun, True
         if self._scaler is None or (has_begun and step.bound != 0):
             return
+        since = 0 if has_begun else self._first_clock(self._scaler, step.clock)
         fleet = _loss_scale.before(step)
         if fleet is None or fleet.scale == _NO_SCALE:
             return
+        is_own = fleet.clock >= since or (fleet.clock < 0 and since < step.clock)  # Or restored.
         # Below 1, it has met gradients that no scale cures, and the script may have been mended.
-        if has_begun or (fleet.scale >= 1 and self._is_restart):
+        if has_begun or (fleet.scale >= 1 and is_own):
             self._own = self._after(fleet)
 
     def reset(self) -> None:

@@ -104,7 +104,7 @@ class Stretch:
 
 
 def reopen_cycles(driven: Sequence[Any]) -> None:
-    """Takes a OneCycleLR that an earlier epoch has ended back to its last step."""
+    """Takes a OneCycleLR that an earlier loop has ended back to its last step."""
     for each in driven:
         if isinstance(each, OneCycleLR) and each.last_epoch == each.total_steps:
             each.last_epoch -= 2

@@ -37,6 +37,7 @@ class Carried:
                     require_exact(name, now)
                 if self._merges[name] == "sum":
                     found[name] = now.float() - on_host([dense.as_read[name]])[0].float()
+                    found[name] = found[name].nan_to_num(0, 0, 0)
                     if not now.is_floating_point():
                         require_small_step(name, found[name], workers)
                 else:

@@ -46,6 +46,7 @@ Loops and rates:
   `reach of the schedules` †, `rounds before LOOP` †: The furthest that a finished loop has moved
       each kind of scheduler, and where a loop has found its own and its count.
   `reach of COUNT` †: Its `steps`, and each kind's position, at the end of its latest loop.
+  `first clock of scaler N` †: From which the job's loss scale is that of the script's N-th.
   `rate RATE`: That a group was made with this rate before any `paceline lr` replaced it.
   `limit of PASS in PLACE` †: Its `limit=`, and the pass's steps at which it ends.
   `state of SOURCE on rank N`, `end of SOURCE in PLACE on rank N` †: A stateful source's

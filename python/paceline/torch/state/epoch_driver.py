@@ -149,6 +149,14 @@ class EpochDriver:
         may_return = not callable(end) or (self._trail.can_restart and not epochs.is_stopped)
         self._trail.left = Left(epochs.name, end, used, may_return)
         self._left = epochs if is_in_script else None
+        self.worker._before_leaving = self._commit_stop if epochs.is_stopped else None
+
+    def _commit_stop(self, timeout: float | None) -> None:
+        """The script ends well after stop_job() and `break`."""
+        if (left := self._trail.left) is not None and callable(left.end):
+            with self._records.within(timeout):
+                left.end()
+            self._trail.left = None
 
     def settle(self, is_leaving: bool, timeout: float | None) -> None:
         """A rank that ends well, and not amid an error, will not come back to its epochs."""

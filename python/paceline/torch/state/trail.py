@@ -33,6 +33,7 @@ class Trail:
     left: Left | None = None
     reads: Reads | None = None  # Of its latest optimizer.
     has_read: bool = False  # What earlier Reads have seen since the last training.
+    scalers: list[object] = field(default_factory=list)  # Of its optimizers, in order.
     has_looped: bool = False
     can_restart: bool = True  # False after batches with no name, at which a restart is refused.
 

@@ -61,9 +61,9 @@ inline bool RunsDuringRestore(const pb::Command& command) {
 
 // What a committed round asks of a shard's tables, in this order.
 struct RoundEffect {
-  std::optional<RoundScale> scale;   // Set if the round holds steps, or moves the clock.
-  std::map<TableId, Clock> evicted;  // Rows go that were last pushed to before this clock.
-  std::optional<Clock> cleared;      // Every table goes, and rows age from this clock on.
+  std::optional<RoundScale> scale;    // Set if the round holds steps, or moves the clock.
+  std::map<TableId, Clock> evicted;   // Rows go that were last pushed to before this clock.
+  std::optional<Clock> cleared;       // Every table goes, and rows age from this clock on.
   ExtraClocks restored_extra_clocks;  // Of the tables that then come.
   std::optional<TableId> dropped;
   std::optional<pb::TableSpec> altered;
