@@ -1,6 +1,7 @@
 """Every call keeps its timeout and hears a stop, though a bucket or a child never answers."""
 
 import itertools
+import json
 import math
 import multiprocessing
 import os
@@ -126,6 +127,40 @@ def test_a_loop_times_out_on_a_silent_bucket_and_loses_nothing(cluster, bucket, 
             with suppress(paceline.Unavailable):  # A busy machine may miss so short a timeout.
                 train()
     assert sorted(seen) == list(range(60))
+
+
+def test_a_step_gets_all_its_parts_though_each_takes_longer_than_the_timeout(cluster, tmp_path):
+    def slowly(batch):
+        time.sleep(1.3)
+        return ids_of(batch)
+
+    write(tmp_path / "a.parquet", 0, 30)
+    steps = []
+    with cluster.connect("w") as worker:
+        files = paceline.FilePass("p", tmp_path / "a.parquet", 10, transform=slowly)
+        loop = worker.steps(files, micro_batches=3, timeout=1)
+        for _ in range(60):
+            with suppress(paceline.Unavailable):
+                step, parts = next(loop)
+                steps.append([id for ids in parts for id in ids])
+                step.push()
+                break
+    assert steps == [list(range(30))]
+
+
+def test_a_follower_waits_for_a_slow_credential_process(cluster, bucket, monkeypatch, tmp_path):
+    fill(cluster)
+    paceline.export(bucket / "model", cluster.job)
+    version = paceline.promote(bucket / "model", cluster.job)["version"]
+    names = {"AccessKeyId": "AWS_ACCESS_KEY_ID", "SecretAccessKey": "AWS_SECRET_ACCESS_KEY"}
+    keys = json.dumps({key: os.environ[name] for key, name in names.items()})
+    (tmp_path / "config").write_text(f"[default]\ncredential_process = sleep 2; echo '{keys}'\n")
+    with monkeypatch.context() as changed:
+        for name in names.values():
+            changed.delenv(name)
+        changed.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+        with paceline.follow(cluster.job, promoted=True, timeout=60) as follower:
+            assert follower.latest().version == version
 
 
 def test_a_waiting_loop_times_out_if_a_new_object_cannot_be_read(cluster, bucket):

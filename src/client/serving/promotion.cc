@@ -23,7 +23,6 @@ constexpr Duration kBetweenLooks = 50ms;
 // Each look is at one of the loaded files, in turn. A request to a bucket costs money.
 constexpr Duration kBetweenLooksAtDisk = 1s;
 constexpr Duration kBetweenLooksAtBucket = 5s;
-constexpr Duration kPatienceWithLook = 500ms;
 
 // Rows that are in no file come from the tables' declarations, so those count too.
 uint64_t ChecksumOfModel(const ExportHead& head, uint64_t of_weights) {
@@ -133,16 +132,26 @@ std::optional<Model> PromotionLoader::Load(const pb::Promotion& promotion,
 
 // A follower that started now could not load them, which the operator should hear before that.
 bool PromotionLoader::HaveFilesChanged() {
-  if (Time::clock::now() < next_look_) return false;
-  const auto& [file, stamp] = stamps_[looks_++ % stamps_.size()];
-  next_look_ = Time::clock::now() + (file.bucket() ? kBetweenLooksAtBucket : kBetweenLooksAtDisk);
-  try {
-    return file.Stamp() != stamp;
-  } catch (const Unavailable&) {
-    return false;  // An outage says nothing of the file.
-  } catch (const InvalidArgument&) {
-    return true;
+  if (look_) {
+    if (!look_->HasEnded()) return false;
+    const bool has_changed = look_->Await("a look at the promoted files");
+    look_.reset();
+    if (has_changed) return true;
   }
+  if (Time::clock::now() < next_look_) return false;
+  const auto& seen = stamps_[looks_++ % stamps_.size()];
+  next_look_ =
+      Time::clock::now() + (seen.first.bucket() ? kBetweenLooksAtBucket : kBetweenLooksAtDisk);
+  look_.emplace([seen] {
+    try {
+      return seen.first.Stamp() != seen.second;
+    } catch (const Unavailable&) {
+      return false;  // An outage says nothing of the file.
+    } catch (const Error&) {
+      return true;
+    }
+  });
+  return false;
 }
 
 Model PromotionLoader::Read(const pb::Promotion& promotion) {
@@ -156,10 +165,10 @@ Model PromotionLoader::Read(const pb::Promotion& promotion) {
         mark.version));
   };
   if (mark.checksum) require_promoted(*mark.checksum);
-  const Location folder = Location::Parse(promotion.path(), kPatienceWithLook).Parent();
+  look_.reset();
   stamps_.clear();
   for (const ExportFile& file : chain.files())
-    stamps_.emplace_back(folder / file.path().name(), file.path().Stamp());
+    stamps_.emplace_back(file.path(), file.path().Stamp());
   return LoadModel(wanted_, chain.head(), [&](const VisitSection& write) {
     require_promoted(chain.ForEachSection([&](const Section& section) {
       if (IsInterrupted()) throw Interrupted("interrupted while loading an export");

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "core/base/errand.h"
 #include "core/base/time.h"
 #include "core/model/table_spec.h"
 #include "core/protocol/wire/ledger.pb.h"
@@ -43,6 +44,7 @@ class PromotionLoader {
   std::vector<std::pair<Location, std::string>> stamps_;  // Of the files that were read last.
   size_t looks_ = 0;
   Time next_look_;
+  std::optional<Errand<bool>> look_;  // Under way, since a bucket may be slow or silent.
   std::string failed_;
   std::string failure_;
   Time retry_at_;
