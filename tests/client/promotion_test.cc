@@ -19,7 +19,7 @@ TEST_F(Promotion, GatesAFollowerAndTakesTheOperatorsCredentials) {
 
   EXPECT_THAT(
       [&] {
-        Promote(file, {}, [&](const pb::Command& command) {
+        Promote(Location::Parse(file), {}, [&](const pb::Command& command) {
           Operator(job(), Role::kWorker).Run(command, kPatient);
         });
       },
