@@ -290,3 +290,14 @@ def test_a_queue_that_each_days_epochs_draw_on_counts_once(job):
             for _ in optimizer.epochs(f"day {day}", 2):
                 seen += positions(model, optimizer, scheduler, range(2), resumes_itself=True)
     assert seen == list(range(12))
+
+
+@pytest.mark.parametrize("catches_up", ["cd", "abcd"])
+def test_a_launch_with_a_new_scheduler_for_each_of_two_days_goes_on_as_others_have(job, catches_up):
+    seen = []
+    for names in "a", "b", catches_up, "e":
+        with paceline.connect(job) as worker:
+            for name in names:
+                model, optimizer = wrap(worker, run="january")
+                seen += positions(model, optimizer, steady(optimizer), items(name, 4))
+    assert seen == list(range(15))

@@ -44,8 +44,11 @@ class Reach:
         self._kind, self._first, self._counter = "", rates.rounds.get(kind, 0), counter
         self._counted, self._lags, self.has_no_place = None, (0, 0), lasts
         if self._first and not any(map(rates.has_moved, driven)):
-            rates.rounds[kind] = _ANEW
-            return [partial(self._raise, self._record, {kind: _ANEW})]
+            if _goes_on(kind) not in (course.records.get(self._record) or {}):
+                rates.rounds[kind] = _ANEW
+                return [partial(self._raise, self._record, {kind: _ANEW})]
+            self._first = 0
+            del rates.rounds[kind]
         if not kind or self._first == _ANEW:
             return []
         if counter in rates.counted and kind in rates.rounds:
@@ -53,6 +56,8 @@ class Reach:
             return []
         reach = course.records.get(self._record) or {}  # First, since others may be further.
         if reach.get(kind) == _ANEW:
+            note = "the schedule begins at 0, since a launch of this run made one for each loop"
+            logging.getLogger("paceline").warning(note)
             rates.rounds[kind] = _ANEW
             return []
         if not reach:
@@ -75,13 +80,15 @@ class Reach:
             return []
         place = place or [max(reach.get(kind, 0), own), end.get("steps")]
         self._first, self._counted = place
+        writes: list[Callable[[], object]] = [partial(records.put_once, record, place)]
         if self._first > own:
+            writes.append(partial(self._raise, self._record, {_goes_on(kind): 1}))
             self._move(driven, self._first - own)
             self._rates.note_moved(driven)
             self._rates.rounds[kind] = self._first
             note = "the schedule goes on at position %d, where earlier launches have left it"
             logging.getLogger("paceline").warning(note, self._first)
-        return [partial(records.put_once, record, place)]
+        return writes
 
     def origin(self, known: float, steps: float, trains: bool) -> float:
         """The count that stands for where the loop has found them. The launch has `known`.
@@ -129,10 +136,16 @@ class Reach:
         stretch.go_to(rounds)
 
     def _require_known(self, reach: dict[str, int]) -> None:
-        if self._kind not in reach and reach.keys() - self._rates.rounds.keys():
+        known = self._rates.rounds
+        if self._kind not in reach and reach.keys() - {*known, *map(_goes_on, known)}:
             raise InvalidArgument(
                 f"earlier launches of run {self._course.run!r} have moved a scheduler with other "
                 "rates or settings. To go on in that schedule, make it as they did, and change the "
                 "rate with `paceline lr`. To begin this one at 0, give a new name as "
                 "Optimizer(..., run=)"
             )
+
+
+def _goes_on(kind: str) -> str:
+    """In the record once a launch has gone on from another's position. New schedulers then do."""
+    return f"{kind} goes on"
