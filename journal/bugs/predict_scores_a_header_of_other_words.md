@@ -4,8 +4,8 @@
 
 **Cause.** Nothing in such a line's form shows a header, so each score stood beside the wrong row.
 
-**Fix.** It is refused if it alone, among 20 rows or more, shares no value with another. `--keep` says that it is a row. Ids with digits count as alike if they have one form, so a header above unique ids is refused too. That holds from three lines on. To refuse every small file whose first line is new words was tried, and refused `lyon,tv` above `paris,app`.
+**Fix.** It is refused if it alone, among 20 rows or more, shares no value with another. `--keep` says that it is a row. It is also refused, from three lines on, if it alone has no id of the others' form, as above `user1` and `user2`.
 
-**Cost.** A small file whose first row alone is like no other needs `--keep`. A header cannot be seen if it has the form of its ids, or if some rows of words are like no other either.
+**Still open.** In a small file of mere words, a header and a row look the same. To refuse a first line that shares no word with the others was tried: it refused 12 of 120 plain files of 3 to 5 rows, and still missed some headers.
 
 **Test.** `test_a_header_of_other_words_is_not_scored` in tests/python/test_train_command.py.

@@ -72,9 +72,11 @@ def test_a_header_of_other_words_is_not_scored(start, tmp_path):
     assert "may be a header" in predict("domain,visitor\n")
     assert len(predict("domain,visitor\n", "--keep=site").splitlines()) == 101
     assert len(predict("news,visitor\n").splitlines()) == 101
-    for rows in [f"site{at},user{at}\n" for at in range(100)], ["news,ann\n", "news,bob\n"]:
+    for rows in [f"site{at},user{at}\n" for at in range(100)], ["news,u1\n", "shop,u2\n"]:
         assert "may be a header" in predict("domain,visitor\n")
         assert len(predict("").splitlines()) == len(rows)
+    rows = ["shop,ann\n", "shop,bob\n"]
+    assert len(predict("news,eve\n").splitlines()) == 3
 
 
 def test_the_links_of_an_archive_are_named(start, tmp_path):

@@ -36,8 +36,8 @@ using Table = std::vector<std::vector<std::string>>;
 // Ids of one column have the same letters around their digits, or the same length.
 std::vector<std::string> FormsOf(const std::string& cell) {
   std::string letters = cell;
-  if (std::erase_if(letters, absl::ascii_isdigit) == 0) return {cell};
-  return {"\n" + letters, fmt::format("\n{}", cell.size())};
+  if (std::erase_if(letters, absl::ascii_isdigit) == 0) return {};
+  return {letters, fmt::format("\n{}", cell.size())};
 }
 
 // For each row, whether one of its features has a trait that another row's has too.
@@ -58,8 +58,8 @@ std::vector<bool> AreLikeAnother(const Table& table, const std::vector<Column>& 
   return is_like_another;
 }
 
-// Whether the first row has a word in every feature, and it alone is like no other row. Among many
-// rows, it is enough that it alone shares no value.
+// Whether the first row has a word in every feature that no other row has there, and it alone has
+// no id of the others' form. Among many rows, it is enough that it alone shares no value.
 bool StandsAlone(const Table& table, const std::vector<Column>& columns) {
   constexpr size_t kManyRows = 20;
   for (size_t i = 0; i < columns.size(); ++i) {
@@ -69,9 +69,11 @@ bool StandsAlone(const Table& table, const std::vector<Column>& columns) {
   const auto is_only_first = [](const std::vector<bool>& is_like) {
     return !is_like[0] && std::ranges::count(is_like, false) == 1;
   };
-  if (table.size() > 1 && is_only_first(AreLikeAnother(table, columns, FormsOf))) return true;
   const auto itself = [](const std::string& cell) { return std::vector{cell}; };
-  return table.size() >= kManyRows && is_only_first(AreLikeAnother(table, columns, itself));
+  const std::vector<bool> by_value = AreLikeAnother(table, columns, itself);
+  if (table.size() < 2 || by_value[0]) return false;
+  return is_only_first(AreLikeAnother(table, columns, FormsOf)) ||
+         (table.size() >= kManyRows && is_only_first(by_value));
 }
 
 }  // namespace

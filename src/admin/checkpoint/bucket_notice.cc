@@ -16,13 +16,33 @@ namespace {
 
 constexpr Duration kLease = std::chrono::hours(1);
 constexpr Duration kBetweenRenewals = std::chrono::minutes(5);
+constexpr std::string_view kFiller = "\n";  // An empty object's age cannot be read.
+
+Location NewPlace(const Location& folder, std::string_view kind) {
+  return folder.WithSuffix(fmt::format("{}{}", kind, NewWriterMark()));
+}
+
+Location Written(Location object) {
+  const std::unique_ptr<NewFile> file = object.Create();
+  file->Append(std::as_bytes(std::span(kFiller)));
+  file->Publish(kFiller.size());
+  return object;
+}
 
 }  // namespace
 
 NoticeInBucket::NoticeInBucket(const Location& folder, std::string_view kind)
-    : object_(folder.WithSuffix(fmt::format("{}{}", kind, NewWriterMark()))) {
-  Write();
-  renewer_ = StartThread([this](const std::stop_token& stop) { KeepRenewing(stop); });
+    : NoticeInBucket(Written(NewPlace(folder, kind))) {}
+
+NoticeInBucket::NoticeInBucket(Location object)
+    : object_(std::move(object)),
+      renewer_(StartThread([this](const std::stop_token& stop) { KeepRenewing(stop); })) {}
+
+std::shared_ptr<const NoticeInBucket> NoticeInBucket::IfPossible(const Location& folder,
+                                                                 std::string_view kind) {
+  Location object = NewPlace(folder, kind);
+  if (!object.bucket()->TryToWrite(object.key(), kFiller)) return nullptr;
+  return std::shared_ptr<const NoticeInBucket>(new NoticeInBucket(std::move(object)));
 }
 
 NoticeInBucket::~NoticeInBucket() {
@@ -45,14 +65,6 @@ std::optional<Location> NoticeInBucket::Find(const Location& folder, std::string
   return std::nullopt;
 }
 
-// An empty object's age cannot be read.
-void NoticeInBucket::Write() const {
-  const std::byte filler{'\n'};
-  const std::unique_ptr<NewFile> file = object_.Create();
-  file->Append({&filler, 1});
-  file->Publish(1);
-}
-
 void NoticeInBucket::KeepRenewing(const std::stop_token& stop) const {
   SetInterruptCheck([stop] { return stop.stop_requested(); });
   std::mutex mutex;
@@ -60,7 +72,7 @@ void NoticeInBucket::KeepRenewing(const std::stop_token& stop) const {
   std::condition_variable_any stopped;
   while (!stopped.wait_for(lock, stop, kBetweenRenewals, [&] { return stop.stop_requested(); })) {
     try {
-      Write();
+      Written(object_);
     } catch (const Error&) {
       continue;  // The lease outlasts many tries.
     }

@@ -2,6 +2,7 @@
 // for the other's. No lock tells whether its owner lives, so a notice is renewed, or else lapses.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string_view>
 #include <thread>
@@ -18,11 +19,16 @@ class NoticeInBucket {
   NoticeInBucket& operator=(const NoticeInBucket&) = delete;
   ~NoticeInBucket();
 
+  // Null unless the bucket takes it at once. It may be full, or these keys may only read.
+  static std::shared_ptr<const NoticeInBucket> IfPossible(const Location& folder,
+                                                          std::string_view kind);
   // It removes those that have lapsed.
   static std::optional<Location> Find(const Location& folder, std::string_view kind);
 
  private:
-  void Write() const;
+  // Of one that is written.
+  explicit NoticeInBucket(Location object);
+
   void KeepRenewing(const std::stop_token& stop) const;
 
   const Location object_;

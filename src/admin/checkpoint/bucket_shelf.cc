@@ -133,12 +133,7 @@ class InBucket final : public Shelf {
 
   std::shared_ptr<const void> Hold(const Location& given) const override {
     const Location folder = WithoutSlash(given);
-    if (!IsNameInSeries(folder.name())) return nullptr;
-    try {
-      return std::make_shared<const NoticeInBucket>(folder, kReader);
-    } catch (const InvalidArgument&) {
-      return nullptr;  // These keys may only read.
-    }
+    return IsNameInSeries(folder.name()) ? NoticeInBucket::IfPossible(folder, kReader) : nullptr;
   }
 
   std::shared_ptr<const void> HoldForRollback(const Location& given,
