@@ -100,6 +100,28 @@ TEST_F(CApiTest, AnEmptyBatchHasAConstantOfItsOwn) {
   EXPECT_FALSE(connect(path, "later").found_trained());
 }
 
+TEST_F(CApiTest, AStepsMarksOutlastARefusedPush) {
+  Start(kLockstep);
+  const std::string path = job();
+  auto* worker = Make<paceline_worker>(paceline_connect, path.c_str(), "w", "", 60);
+  const paceline_table_options options{};
+  auto* dense = Make<paceline_table>(paceline_worker_dense, worker, "d", 1, &options, 60);
+  auto* step = Make<paceline_step>(paceline_worker_next, worker, nullptr, true, true, 60);
+  const float value = 1;
+  const float factor = 3;
+  ASSERT_EQ(paceline_step_set_factors(step, &factor, 1), PACELINE_OK);
+  ASSERT_EQ(paceline_step_mark_weightless(step), PACELINE_OK);
+  const paceline_rows rows{dense, nullptr, 0, &value, 1};
+  paceline_push_options push{.examples = 1, .lr_scale = 1};
+  paceline_ticket* none = nullptr;
+  ASSERT_EQ(paceline_step_push(step, &rows, 1, &push, &none), PACELINE_INVALID_ARGUMENT);
+  push.examples = 0;
+  auto* ticket = Make<paceline_ticket>(paceline_step_push, step, &rows, 1, &push);
+  ASSERT_EQ(paceline_ticket_wait(ticket, 60), PACELINE_OK);
+  EXPECT_THAT(Observe({.name = "d", .size = 1}), testing::ElementsAre(3));
+  EXPECT_FALSE(connect(path, "later").found_trained());
+}
+
 TEST_F(CApiTest, APassCanDropItsShortBatch) {
   Start(kLockstep);
   const std::string path = job();

@@ -127,24 +127,29 @@ TEST_F(LargeAssignment, IsMadeAgainIfATableOfAnEarlierPieceWasDroppedBeforeItsRe
   Worker worker = connect(job(), "w", 60s);
   top_ = worker.dense("tower", 16 << 20);
   driver_->Barrier(DeadlineAfter(60s));
-  const std::vector tables = {Fill(rows_, 1), Fill(top_, 1)};
-  const auto has_landed = [&] { return observe(job()).read({{rows_, keys_}}, 60s)[rows_][0] == 1; };
   bool dropped = false;
-  for (Duration timeout = 20ms;; timeout *= 2) {
-    try {
-      AssignInPieces(*driver_, tables, DeadlineAfter(timeout), Assignment(), kPieceBytes);
-      break;
-    } catch (const Unavailable&) {
-      ASSERT_LT(timeout, 120s);
+  for (int attempt = 1; !dropped; ++attempt) {
+    ASSERT_LE(attempt, 10) << "no try timed out in the last piece";
+    const auto value = static_cast<float>(attempt);
+    const std::vector tables = {Fill(rows_, value), Fill(top_, value)};
+    const auto has_landed = [&] {
+      return observe(job()).read({{rows_, keys_}}, 60s)[rows_][0] == value;
+    };
+    for (Duration timeout = Duration(20ms) / attempt;; timeout *= 2) {
+      try {
+        AssignInPieces(*driver_, tables, DeadlineAfter(timeout), Assignment(), kPieceBytes);
+        break;
+      } catch (const Unavailable&) {
+        ASSERT_LT(timeout, 120s);
+      }
+      if (dropped || !PollUntil(has_landed, 2s)) continue;
+      Succeed({"table", "drop", "rows"});
+      rows_ = connect(job(), "other", 60s).sparse("rows", kDim);
+      driver_->Barrier(DeadlineAfter(60s));
+      dropped = true;
     }
-    if (dropped || !PollUntil(has_landed, 2s)) continue;
-    Succeed({"table", "drop", "rows"});
-    rows_ = connect(job(), "other", 60s).sparse("rows", kDim);
-    driver_->Barrier(DeadlineAfter(60s));
-    dropped = true;
+    ExpectAll(value);
   }
-  ExpectAll(1);
-  if (!dropped) GTEST_SKIP() << "no try timed out in the last piece";
 }
 
 TEST_F(LargeAssignment, IsUnseenUntilItsLastPieceAndOutlastsRebuildsAndRestarts) {

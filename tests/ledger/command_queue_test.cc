@@ -160,6 +160,18 @@ TEST_F(Commands, OtherWritesWaitUntilTheAbandonedOneIsWithdrawn) {
   EXPECT_EQ(Beat().commands(0).sequence(), last.id);
 }
 
+TEST_F(Commands, StepsWaitForAnAbandonedWriteThatHasNoUpload) {
+  pb::Command command;
+  command.mutable_alter()->mutable_declared()->set_name("ads");
+  const Call change = Submit(command);
+  Beat();
+  TimeOut(change);
+  commands_.Supersede();
+  EXPECT_TRUE(commands_.Withdrawing());
+  Commit(change.id);
+  EXPECT_FALSE(commands_.Withdrawing());
+}
+
 TEST_F(Commands, AWriteThatNobodyRepeatsIsWithdrawn) {
   TimeOut(Assign("rows"));
   commands_.Tick(Time() + timing::kRepeatWindow);
