@@ -10,7 +10,7 @@ looked new, and wiped the state. A script that took its own clip back looked lik
 
 Each table's record has two optimizers. Scripts write one, when they make the table or give `replace_optimizer`. The other is in force, and operators change only that.
 A declaration replaces the optimizer if it equals neither. If it equals the one in force it is only noted, so that a script which has followed one change of an operator's is safe from the next.
-The earlier script may still run, so what it named is kept too, until a script replaces the optimizer.
+The earlier script may still run, so what it named is kept too, until a script replaces the optimizer. [That is refused](bugs/script_cannot_take_back_a_clip_that_it_adopted.md) while the last script's is in force.
 An operator's clip stays through a replacement, unless the script has changed its own.
 
 | option | why not |

@@ -117,6 +117,19 @@ TEST_F(TableChanges, ARepeatOfTheLastAcceptedDeclarationNeverChangesATable) {
   }
 }
 
+TEST_F(TableChanges, WhiteningNeedsRoomForItsMoments) {
+  pb::TableSpec spec;
+  spec.set_name("wide");
+  spec.set_dim(4096);
+  *spec.mutable_optimizer() = MakeOptimizer("WhitenedAdagrad", {});
+  for (const uint64_t kib : {511, 512}) {
+    next_.set_free_bytes(kib << 10);
+    *Command().mutable_declare() = spec;
+    Commit();
+    EXPECT_EQ(LastOutcome().error().find("has room for only") != std::string::npos, kib < 512);
+  }
+}
+
 TEST_F(TableChanges, DroppedTablesLeaveNothingThatGrows) {
   for (int day = 0; day < 100; ++day) {
     Declare(Spec(std::to_string(day), 4));

@@ -143,7 +143,7 @@ def test_a_restart_undoes_no_change_by_an_operator(job, worker):
     assert move(worker) == pytest.approx(2**-0.5)
 
 
-def test_two_scripts_may_name_the_clips_from_before_and_after_an_operators_change(job, worker):
+def test_a_script_from_before_an_operators_clip_is_refused_once_another_has_named_it(job, worker):
     def declare(clip):
         optimizer = paceline.Adagrad(1, clip=clip)
         worker.sparse("items", 1, optimizer=optimizer, replace_optimizer="reset_state")
@@ -151,8 +151,14 @@ def test_two_scripts_may_name_the_clips_from_before_and_after_an_operators_chang
 
     assert declare(0) == 1
     paceline.set_table("items", job, clip=5)
-    assert [declare(it) for it in (5, 0, 5)] == pytest.approx([2**-0.5, 3**-0.5, 0.5])
+    assert [declare(it) for it in (0, 5)] == pytest.approx([2**-0.5, 3**-0.5])
+    with pytest.raises(ValueError, match="cannot tell a restart from a change"):
+        declare(0)
+    worker.sparse("items", 1, optimizer=paceline.Adagrad(1))
+    assert declare(5) == pytest.approx(0.5)
     assert worker.tables()["items"].optimizer.clip == 5
+    paceline.set_table("items", job, clip=0)
+    assert declare(0) == pytest.approx(5**-0.5)
 
 
 def test_a_script_changes_its_own_clip_and_leaves_an_operators(job, worker):

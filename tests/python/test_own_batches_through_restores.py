@@ -36,3 +36,18 @@ def test_only_a_checkpoint_from_before_them_is_refused(tmp_path, replace):
             assert not roll_back(tmp_path / name, job), name
         with pytest.raises(ValueError, match="may have ended"):
             roll_back(tmp_path / "before", job)
+
+
+@pytest.mark.parametrize("cursor", [None, b"day 1"])
+def test_a_names_next_process_does_not_stand_in_for_one_that_was_killed(tmp_path, cursor):
+    with paceline.local_cluster(1, replicas=1, silent_timeout=60) as job:
+        paceline.checkpoint(tmp_path / "before", job)
+        with contextlib.suppress(paceline.Replaced), paceline.connect(job, "w") as killed:
+            killed.dense("t", 1)
+            for step, _ in killed.steps(range(3)):
+                step.push({"t": [1]}, cursor=cursor).wait(60)
+            with paceline.connect(job, "w") as worker:
+                for step, _ in worker.steps(paceline.Pass("day 2", 2, 1, fingerprint="2")):
+                    step.push({"t": [1]}).wait(60)
+                with pytest.raises(ValueError, match="may have ended"):
+                    paceline.restore(tmp_path / "before", job, replace=True)

@@ -22,8 +22,7 @@ void NoteEnded(pb::LedgerState& state, const pb::WorkerRecord& worker) {
 }
 
 void SetOwnBatchesApart(pb::LedgerState& state, pb::WorkerRecord& worker) {
-  const bool is_over = worker.state() == pb::WorkerRecord::LEFT && !worker.has_cursor();
-  if (state.rules() < kRulesWithKeptEnds || !is_over) return;
+  if (state.rules() < kRulesWithKeptEnds) return;
   state.set_archived_own_batch_version(
       std::max(state.archived_own_batch_version(), worker.own_batch_version()));
   worker.clear_own_batch_version();

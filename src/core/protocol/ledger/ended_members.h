@@ -9,8 +9,8 @@ namespace paceline {
 
 // Call it before the record is archived, or taken over by another process.
 void NoteEnded(pb::LedgerState& state, const pb::WorkerRecord& worker);
-// Likewise for a takeover. If the record's process has closed with no cursor, the next one cannot
-// go back to its batches, so a rollback must not count on that.
+// For a takeover. A process that finds no cursor, or that trains a pass instead, cannot go back to
+// the batches of the one before, so a rollback must not count on that.
 void SetOwnBatchesApart(pb::LedgerState& state, pb::WorkerRecord& worker);
 // Null if it is not listed.
 const pb::EndedMember* FindEnded(const pb::LedgerState& state, MemberId member);

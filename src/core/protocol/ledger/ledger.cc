@@ -194,6 +194,10 @@ void Ledger::ApplySteps(const pb::Manifest& manifest) {
     if (TouchesAny(step.untouched(), state_.shards()) && state_.rules() >= kRulesWithAllWrites) {
       state_.set_stepped_at(version());
     }
+    const bool follows_another =
+        worker.trained_by() != 0 && worker.trained_by() != worker.session();
+    if (follows_another && step.has_pass() && !step.has_cursor())
+      SetOwnBatchesApart(state_, worker);
     if (step.has_cursor()) worker.set_cursor(step.cursor());
     if (!UnderFirstRules()) worker.set_trained_below(step.clock() + 1);
     if (state_.rules() >= kRulesWithAuthors) worker.set_trained_by(worker.session());
@@ -263,7 +267,8 @@ void Ledger::ApplyJoins(const pb::Manifest& manifest) {
     if (!is_new && worker.session() != join.session()) NoteEnded(state_, worker);
     if (worker.session() != join.session()) worker.clear_attendance();
     if (worker.session() != join.session()) worker.clear_unnamed_data_passes();
-    if (worker.session() != join.session()) SetOwnBatchesApart(state_, worker);
+    if (worker.session() != join.session() && !worker.has_cursor())
+      SetOwnBatchesApart(state_, worker);
     worker.clear_rolled_back();
     worker.clear_pass_sequence();
     worker.clear_refused();
