@@ -3,5 +3,5 @@
 - **Found by:** our own race, at twice its rate.
 - **How it showed:** The round clipped less than its previews had, and the loss rose by 4%.
 - **Cause:** A round has one sum and one factor, and its clocks' gradients may cancel.
-- **Fix:** None yet. No factor on the sum equals two on its parts, so [a cure](../default-clip.md#rounds-that-straddle-two-waves) needs a delta for each wave, or a commit for each. The saved move still keeps the limit.
-- **Test:** `tests/bugs/38-previews/round_of_two_clocks_is_clipped_as_their_sum.py`, which is open.
+- **Fix:** While a given limit is near the norm, [a round takes one step of each worker](../a-factor-for-each-clock.md). `"auto"` is unchanged.
+- **Test:** `tests/bugs/38-previews/round_of_two_clocks_is_clipped_as_their_sum.py`.

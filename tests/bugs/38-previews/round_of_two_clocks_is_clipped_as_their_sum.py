@@ -1,9 +1,7 @@
 """Under clip_norm=1, gradients of 10 and -4 in turn should each move a weight by 1, as they do in
-previews, and so leave it where it was (docs/tables.md, Clipping). A round that holds several clocks
-clips their sum instead, and the weight drifts. With --control, each step waits until it is saved.
+previews, and so leave it where it was (docs/tables.md, Clipping). No round may clip the sum of
+several. With --control, each step waits until it is saved.
 """
-
-# Open: a round of several clocks is clipped by the norm of their sum.
 
 import paceline
 

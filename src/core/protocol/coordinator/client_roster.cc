@@ -6,13 +6,35 @@
 #include <cmath>
 #include <utility>
 
+#include "core/protocol/ledger/clipping.h"
 #include "core/protocol/ledger/meetings.h"
 #include "core/protocol/ledger/settings.h"
+#include "core/protocol/ledger/weighing.h"
 #include "core/protocol/timing/views.h"
 #include "core/protocol/timing/workers.h"
 #include "core/protocol/wire/fleet_size.h"
 
 namespace paceline {
+namespace {
+
+// Whether the step may not be summed with its worker's next. A job's only worker trains as in
+// lockstep. And a round has one clip factor, while the gradients of two clocks may cancel. See
+// journal/a-factor-for-each-clock.md.
+bool GoesAlone(const pb::Step& step, const Ledger& ledger) {
+  const pb::LedgerState& state = ledger.state();
+  if (step.clip_norm() > 0 &&
+      (!state.has_clipping() || 2 * NormOfClock(state.clipping()) > step.clip_norm())) {
+    return true;
+  }
+  if (ledger.live().size() > 1 || WeightOf(step, state.shards()) == 0) return false;
+  bool learns = false;
+  ForEachPushedTable(state, step, [&](uint32_t, const pb::TableRecord& table) {
+    learns = learns || Learns(table.spec().optimizer());
+  });
+  return learns;
+}
+
+}  // namespace
 
 ClientRoster::ClientRoster(Host& host, const Ledger& ledger, Hearing& hearing)
     : host_(host), ledger_(ledger), hearing_(hearing) {
@@ -254,7 +276,9 @@ ClientRoster::Steps ClientRoster::OfferedSteps(const Client& client) const {
   const pb::WorkerRecord* worker = WorkerOf(client);
   if (worker == nullptr) return {};
   const Steps steps(ready.data(), ready.size());
-  return {std::ranges::find(steps, worker->next_clock(), &pb::Step::clock), steps.end()};
+  const Steps unsaved(std::ranges::find(steps, worker->next_clock(), &pb::Step::clock),
+                      steps.end());
+  return unsaved.size() > 1 && GoesAlone(*unsaved.front(), ledger_) ? unsaved.first(1) : unsaved;
 }
 
 ClientRoster::Steps ClientRoster::ReadySteps(const Client& client) const {
