@@ -1,7 +1,10 @@
-# A lagging replica with no disk overruns its memory
+# With memory durability, a replica that falls behind passes its memory
 
-- **Found by:** an independent test of the core.
-- **How it showed:** Under `memory` durability, a nearly full replica that was paused for 2 s took 432 MB of 400.
-- **Cause:** No log has the rounds that it missed, so it is rebuilt. With no disk to start from, it [keeps its old tables](rebuild_overruns_memory.md) beside the image.
-- **Open.** It could free them, as a replica on disk does. But `down` saves a replica's tables, and would have to know of one that has none. That path guards the only copy of such a job, and we had no time to test a change of it.
-- **Test:** `tests/bugs/23-disk-and-memory/lagging_replica_in_memory_overruns_memory.py`.
+**Found by** an independent test of the core. A nearly full replica that was paused for 2 s, or that lent a checkpoint, reached 420 to 470 MB of 400.
+
+**Cause.** There were two. The primary's share [is fixed](checkpoint_amid_large_steps_overruns_memory.md). The other, by our reading, is that a full shard keeps few rounds and no log, so a replica that is a little behind must rebuild.
+With no disk to go back to, it [keeps its old tables](rebuild_overruns_memory.md) meanwhile, and so holds two copies.
+
+**Open.** Freeing the old tables was not tried. `down` must then cope with a replica that has nothing to save.
+
+**Test.** The script of this name.

@@ -1,10 +1,8 @@
 """A nearly full shard under Adam gets large async steps from four workers, and checkpoints are
-taken. Each replica must keep its memory. The control takes none.
+taken. No replica may pass `memory_mb`. The control takes none.
 
-Promise: docs/flow-control.md, Copies
+Promise: docs/flow-control.md#copies
 """
-
-# Open: an image and the rounds that arrive meanwhile may pass the memory together.
 
 import threading
 import time
@@ -37,7 +35,7 @@ def main(folder):
         workers[0].begin().push({table: (keys, VALUES[: len(keys)])}).wait(120)
     for rank in range(4):
         threading.Thread(target=train, args=(rank,), daemon=True).start()
-    for turn in range(2):
+    for turn in range(6):
         if not verdict.CONTROL:
             paceline.checkpoint("series", "job", keep=1, timeout=120)
         time.sleep(5 if verdict.CONTROL else 1)

@@ -1,13 +1,14 @@
 """A job with `--durability memory` has a nearly full shard, and four workers push large steps in
-async. A replica that is paused for two seconds must keep its memory. The control pauses none.
+async. A replica that is paused for some seconds, or (`--checkpoint`) that holds its rounds back
+for a checkpoint, must not pass `memory_mb`. The control has neither. `--disk` has disk durability.
 
-Promise: docs/flow-control.md, Memory
+Promise: docs/flow-control.md#memory
 """
 
-# Open: a replica with no disk keeps its old tables while it downloads new ones.
-
+# Open: with no disk to go back to, a replica keeps its old tables while it rebuilds.
 import os
 import signal
+import sys
 import threading
 import time
 
@@ -32,15 +33,18 @@ def train(rank):
 
 
 def main(folder):
-    limited.start(folder, "--replicas 3 --mode async --durability memory")
+    durability = "disk" if "--disk" in sys.argv else "memory"
+    limited.start(folder, f"--replicas 3 --mode async --durability {durability}")
     workers.extend(paceline.connect("job", host_group="off") for _ in range(4))
     table = workers[0].sparse("rows", DIM)
     for keys in np.split(np.arange(ROWS), 100):
         workers[0].begin().push({table: (keys, VALUES[: len(keys)])}).wait(120)
     for rank in range(4):
         threading.Thread(target=train, args=(rank,), daemon=True).start()
-    for turn in range(2):
-        if not verdict.CONTROL:
+    for turn in range(9):
+        if "--checkpoint" in sys.argv and not verdict.CONTROL:
+            paceline.checkpoint("series", "job", keep=1, timeout=120)
+        elif not verdict.CONTROL:
             os.kill(pid := limited.replicas()[turn % 3], signal.SIGSTOP)
             time.sleep(2)
             os.kill(pid, signal.SIGCONT)
