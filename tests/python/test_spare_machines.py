@@ -5,8 +5,6 @@ import subprocess
 import tomllib
 from pathlib import Path
 
-import pytest
-
 import paceline
 
 PROGRAM = Path(paceline.__file__).parent / "bin" / "paceline"
@@ -48,7 +46,6 @@ def test_a_reshard_keeps_a_spare_machines_servers(tmp_path):
     assert hosts == [spare] * 2
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see docs/known-issues.md")
 def test_a_reshard_gives_no_servers_to_a_spare_machine_that_is_down(tmp_path):
     hosts, spare = new_spares_of_a_reshard(tmp_path, is_spare_lost=True)
     assert spare not in hosts

@@ -1,5 +1,5 @@
 #include <fcntl.h>
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "admin/cli/action.h"
 #include "admin/cli/output.h"
@@ -8,6 +8,8 @@
 #include "admin/local_cluster/local_job.h"
 #include "admin/process/poll.h"
 #include "client/reshard.h"
+#include "core/base/host_name.h"
+#include "core/protocol/timing/replication.h"
 #include "runtime/config/certify.h"
 #include "runtime/config/files.h"
 
@@ -51,6 +53,7 @@ class Reshard {
       Abandon();
     } else {
       Prepare();
+      NameSpareMachinesLeftOut();
       if (options_.prepare) return ReportPrepared();
       MoveToNextServers(connection_, job_, timeout(), Author(),
                         std::bind_front(&Reshard::Narrate, this));
@@ -142,13 +145,47 @@ class Reshard {
     job_.next_layout = std::max(job_.layout, status_.abandoned_layout()) + 1;
     job_.IsLocal() ? AddNextLocalServers(options_.shards, job_)
                    : PlaceNextServers(ParseHosts(ReadFile(options_.hosts)), options_.shards,
-                                      {status_.retired().begin(), status_.retired().end()}, job_);
+                                      GoneServers(), job_);
     CheckJob(job_);
     RequireSeparateFolders();
     RequireRoomForBothLayouts(job_, status_);
     if (!job_.IsLocal() && job_.credentials.tls && !NodesAreCertifiedElsewhere(job_))
       CertifyNodes(job_);
     SaveJob(job_);
+  }
+
+  // The retired, and the spares that stay silent. The job would wait for a silent machine's new
+  // servers after each power cut.
+  std::set<std::string> GoneServers() {
+    std::set<std::string> gone(status_.retired().begin(), status_.retired().end());
+    for (const pb::Node& spare : job_.SpareNodes()) {
+      if (!gone.contains(spare.name())) silent_spares_.push_back(spare);
+    }
+    const auto all_answer = [&] {
+      const pb::Status status = connection_.FetchStatus(timeout());
+      for (const auto* servers : {&status.replicas(), &status.spares()}) {
+        for (const pb::Status::Replica& server : *servers) {
+          std::erase_if(silent_spares_, [&](const pb::Node& spare) {
+            return server.reachable() && spare.name() == server.node().name();
+          });
+        }
+      }
+      return silent_spares_.empty();
+    };
+    PollUntil(all_answer, timing::kLongestStall);
+    for (const pb::Node& spare : silent_spares_) gone.insert(spare.name());
+    return gone;
+  }
+
+  void NameSpareMachinesLeftOut() const {
+    std::set<std::string_view> hosts;
+    for (const pb::Node& spare : silent_spares_) hosts.insert(HostOf(spare.address()));
+    for (const ServerSpec& server : job_.next_servers) hosts.erase(HostOf(server.address));
+    if (hosts.empty()) return;
+    fmt::print(stderr,
+               "No spare server answers on {}, so none is planned there. To keep a spare machine, "
+               "start it, abandon this reshard with `paceline reshard {}`, and prepare it again.\n",
+               fmt::join(hosts, ", "), ShardsIn(status_));
   }
 
   void Narrate(const std::string& progress) {
@@ -218,6 +255,7 @@ class Reshard {
   Job job_;
   Operator connection_;
   pb::Status status_;
+  std::vector<pb::Node> silent_spares_;
   bool has_abandoned_ = false;
   bool has_dropped_servers_ = false;
   Time narrated_ = Time::clock::now();

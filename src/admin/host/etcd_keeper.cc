@@ -22,6 +22,8 @@ constexpr Duration kPeriodWhenRefused = 3s;
 constexpr Duration kTimeToHandOver = 1s;
 // A keeper that takes longer over one turn is stuck on its disk, and what it last said is void.
 constexpr Duration kLongestTurn = 10s;
+// A joining member ends if no peer answers it in this time, so a second try is given all it needs.
+constexpr Duration kPatienceOfFirstJoin = 500ms;
 
 size_t IndexOf(const NodeSpec& member, const Job& job) {
   return std::ranges::find(job.etcd_members, member.name, &NodeSpec::name) -
@@ -137,6 +139,7 @@ void EtcdKeeper::WatchProcess(const Job& job) {
   }
   if (read) {
     if (!std::exchange(carried_over_, true)) pace_ = {};
+    has_hurried_ = false;
     // Etcd would go on for a while with files that were deleted under it.
     if (!HasEtcdLog(member_.data_dir)) warden_.OnFilesLost();
   }
@@ -220,7 +223,9 @@ void EtcdKeeper::Start(const Job& job, const EtcdDecision& decision,
                        const std::vector<std::string>& flags) {
   client_.emplace(EtcdOptions{{"https://" + member_.address}, job.etcd.tls, kPeriod});
   carried_over_ = false;
-  process_ = Process::Spawn(relay_.emplace(job, member_).LaunchBehind(job, flags));
+  const bool hurries = decision.action == EtcdDecision::kJoin && !std::exchange(has_hurried_, true);
+  relay_.emplace(job, member_, hurries ? kPatienceOfFirstJoin : 0s);
+  process_ = Process::Spawn(relay_->LaunchBehind(job, flags));
   spdlog::info("started {} as process {}", member_.name, process_->pid());
   warden_.OnStarted(decision, RandomId(), Time::clock::now());
   Publish();
@@ -243,7 +248,8 @@ std::string EtcdKeeper::WhyItWaits(const Job& job, EtcdWarden::Survey survey) co
   for (size_t i = 0; i < survey.size(); ++i) {
     if (seats[i] == EtcdSeat::kRetired) continue;
     const std::string& host = job.etcd_members[i].http;
-    if (!survey[i]) silent.push_back(host);
+    if (!survey[i] && !IsAway(job.etcd_members[i].name, HighestFloorIn(survey)))
+      silent.push_back(host);
     if (survey[i] && survey[i]->roster != warden_.standing().roster) {
       return fmt::format(
           "may not start, since the job file at {} lists other etcd members than this host's. Give "

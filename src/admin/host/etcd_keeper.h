@@ -60,6 +60,7 @@ class EtcdKeeper {
   std::optional<RelayProcess> relay_;  // Of that process, as is the next.
   std::optional<EtcdClient> client_;
   bool carried_over_ = false;  // Into the cluster of that process.
+  bool has_hurried_ = false;   // A join, since the member was last led.
   bool has_warned_ = false;
   bool stands_aside_ = false;
   std::vector<size_t> unheard_;

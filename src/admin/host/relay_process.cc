@@ -31,10 +31,10 @@ bool Listens(const Endpoint& endpoint) {
 }  // namespace
 
 // A member that joins would end if its first dial failed.
-RelayProcess::RelayProcess(const Job& job, EtcdMemberSpec member)
+RelayProcess::RelayProcess(const Job& job, EtcdMemberSpec member, Duration start_patience)
     : member_(std::move(member)),
       for_peers_(NumericListenAddress(member_.PeerListenAddress())),
-      process_(Spawn(job)) {
+      process_(Spawn(job, start_patience)) {
   const auto is_settled = [this] { return !process_.Running() || Listens(ports_.proxy); };
   if (PollUntil(is_settled, kLongestStart) && process_.Running()) return;
   process_.Kill();
@@ -49,9 +49,10 @@ RelayProcess::Ports RelayProcess::FreePorts() {
   return {proxy.local_endpoint(), member.local_endpoint()};
 }
 
-Process RelayProcess::Spawn(const Job& job) {
+Process RelayProcess::Spawn(const Job& job, Duration start_patience) {
   Launch launch{{PacelineProgram(kNodeProgram), "etcd-relay", "--job", job.file, "--listen",
                  for_peers_, "--proxy", TextOf(ports_.proxy), "--member", TextOf(ports_.member)}};
+  launch.arguments.push_back(fmt::format("--start-patience={}", ToSeconds(start_patience)));
   // The job file may be amid a bad edit.
   for (const EtcdMemberSpec& peer : job.etcd_members) peers_.insert(peer.peer_address);
   for (const std::string& peer : peers_) launch.arguments.push_back("--peer=" + peer);

@@ -13,8 +13,8 @@ namespace paceline {
 // so that no commit waits for a supervisor that is paused.
 class RelayProcess {
  public:
-  // Returns once the relay listens, and throws Error if it cannot.
-  RelayProcess(const Job& job, EtcdMemberSpec member);
+  // Returns once the relay listens, and throws Error if it cannot. See StartWatch.
+  RelayProcess(const Job& job, EtcdMemberSpec member, Duration start_patience);
   ~RelayProcess() { process_.Kill(); }
   RelayProcess(const RelayProcess&) = delete;
   RelayProcess& operator=(const RelayProcess&) = delete;
@@ -31,7 +31,7 @@ class RelayProcess {
   };
 
   static Ports FreePorts();
-  Process Spawn(const Job& job);
+  Process Spawn(const Job& job, Duration start_patience = 0s);
 
   const EtcdMemberSpec member_;
   const std::string for_peers_;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "core/protocol/timing/replication.h"
-#include "nodes/etcd_relay/splice.h"
 
 namespace paceline {
 namespace {
@@ -29,9 +28,11 @@ struct EtcdRelay::Caller {
   std::string request;
 };
 
-EtcdRelay::EtcdRelay(const Addresses& addresses, std::set<std::string> peers)
+EtcdRelay::EtcdRelay(const Addresses& addresses, std::set<std::string> peers,
+                     Duration start_patience)
     : peers_(std::move(peers)),
       member_(asio::ip::make_address(addresses.member.host), addresses.member.port),
+      start_(thread_, start_patience),
       from_peers_(thread_, addresses.for_peers,
                   Accepting(from_peers_, std::bind_front(&EtcdRelay::OnPeer, this))),
       from_member_(thread_, addresses.proxy,
@@ -74,12 +75,12 @@ void EtcdRelay::ReadRequest(const std::shared_ptr<Caller>& caller) {
 
 // The member is told at once that it is through. A dial that fails ends its TLS handshake.
 void EtcdRelay::Dial(const std::shared_ptr<Caller>& caller, const Address& peer) {
-  const auto connect = [this, caller](const Endpoint& endpoint) {
+  const auto connect = [this, caller, name = ToString(peer)](const Endpoint& endpoint) {
     std::string answer = "HTTP/1.1 200 OK\r\n\r\n";
     iovec piece{answer.data(), answer.size()};
     try {
       caller->socket.Write({&piece, 1});
-      Join(std::move(caller->socket), Socket::Connect(endpoint));
+      start_.OnCall(name, Join(std::move(caller->socket), Socket::Connect(endpoint)));
     } catch (const Broken& error) {
       spdlog::debug("{}", error.what());
     }
@@ -89,9 +90,11 @@ void EtcdRelay::Dial(const std::shared_ptr<Caller>& caller, const Address& peer)
   });
 }
 
-void EtcdRelay::Join(Socket member, Socket peer) {
+std::shared_ptr<Splice> EtcdRelay::Join(Socket member, Socket peer) {
   peer.SetSilenceTimeout(timing::kLongestStall);
-  std::make_shared<Splice>(thread_, std::move(member), std::move(peer))->Start();
+  auto splice = std::make_shared<Splice>(thread_, std::move(member), std::move(peer));
+  splice->Start();
+  return splice;
 }
 
 }  // namespace paceline

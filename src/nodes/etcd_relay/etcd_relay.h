@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "nodes/etcd_relay/start_watch.h"
 #include "runtime/net/listener.h"
 #include "runtime/net/resolver.h"
 
@@ -24,8 +25,8 @@ class EtcdRelay {
     Address member;  // Where the member listens, by number.
   };
 
-  // Throws Error if it cannot listen.
-  EtcdRelay(const Addresses& addresses, std::set<std::string> peers);
+  // Throws Error if it cannot listen. `start_patience` is that of its StartWatch.
+  EtcdRelay(const Addresses& addresses, std::set<std::string> peers, Duration start_patience = 0s);
   ~EtcdRelay() { thread_.Stop(); }
   EtcdRelay(const EtcdRelay&) = delete;
   EtcdRelay& operator=(const EtcdRelay&) = delete;
@@ -40,12 +41,13 @@ class EtcdRelay {
   void OnMember(Socket member);
   void ReadRequest(const std::shared_ptr<Caller>& caller);
   void Dial(const std::shared_ptr<Caller>& caller, const Address& peer);
-  void Join(Socket member, Socket peer);
+  std::shared_ptr<Splice> Join(Socket member, Socket peer);
 
   std::mutex peers_mutex_;
   std::set<std::string> peers_;  // The proxy dials no other address.
   const Endpoint member_;
   IoThread thread_;
+  StartWatch start_;
   Listener from_peers_;
   Listener from_member_;
   Resolver resolver_;  // It posts to the thread, so it must end first.

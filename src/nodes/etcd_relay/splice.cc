@@ -14,7 +14,9 @@ void Splice::Read(End& from, End& to) {
   from.readiness.WhenReadable([self = shared_from_this(), &from, &to] {
     iovec space{from.arrived.data(), from.arrived.size()};
     try {
-      self->Write(from, to, std::span(from.arrived).first(from.socket.Read({&space, 1})));
+      const size_t size = from.socket.Read({&space, 1});
+      self->bytes_ += size;
+      self->Write(from, to, std::span(from.arrived).first(size));
     } catch (const Broken&) {
       self->Close();
     }

@@ -14,6 +14,9 @@ class Splice : public std::enable_shared_from_this<Splice> {
   Splice(IoThread& thread, Socket one, Socket other);
   // Call it on that thread. From then on the splice keeps itself alive.
   void Start();
+  void Close();
+
+  uint64_t bytes() const { return bytes_; }  // Both ways.
 
  private:
   struct End {
@@ -26,10 +29,10 @@ class Splice : public std::enable_shared_from_this<Splice> {
 
   void Read(End& from, End& to);
   void Write(End& from, End& to, std::span<std::byte> bytes);
-  void Close();
 
   End one_;
   End other_;
+  uint64_t bytes_ = 0;
 };
 
 }  // namespace paceline

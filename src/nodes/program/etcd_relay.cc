@@ -18,6 +18,7 @@ struct Options {
   std::string proxy;
   std::string member;
   std::set<std::string> peers;
+  double start_patience = 0;
 };
 
 // False if the job file cannot be read now, which the host reports.
@@ -37,7 +38,7 @@ int Relay(const Options& options) {
   RequireOpenFiles(0);
   EtcdRelay relay(
       {ParseAddress(options.listen), ParseAddress(options.proxy), ParseAddress(options.member)},
-      options.peers);
+      options.peers, FromSeconds(options.start_patience));
   FileWatch job_file({options.job});
   for (bool is_current = false; !WaitForStopSignal(kGapBetweenLooks);) {
     if (job_file.Changed() || !is_current) is_current = LearnPeers(options.job, relay);
@@ -53,6 +54,7 @@ const CliCommand kEtcdRelay("etcd-relay", "", [](CLI::App& app) {
   app.add_option("--proxy", options->proxy)->required();
   app.add_option("--member", options->member)->required();
   app.add_option("--peer", options->peers);
+  app.add_option("--start-patience", options->start_patience);
   return [options] { return Relay(*options); };
 });
 

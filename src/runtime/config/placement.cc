@@ -205,23 +205,24 @@ void PlaceNodes(const std::vector<HostSpec>& hosts, const Layout& layout, Job& j
 }
 
 void PlaceNextServers(const std::vector<HostSpec>& hosts, uint32_t shards,
-                      const std::set<std::string>& retired, Job& job) {
+                      const std::set<std::string>& gone, Job& job) {
   Layout layout = LayoutLike(job, shards);
   CheckLayout(layout);
   std::vector<Site> sites = SitesOf(hosts);
   std::vector<Site> spare_sites;
   std::set<std::string_view> in_use;
-  std::set<std::string_view> gone;
+  std::set<std::string_view> had_slots;
   for (const HostSpec& host : hosts) in_use.insert(host.host);
   for (const ServerSpec& server : job.servers) {
-    if (server.shard) in_use.insert(HostOf(server.address));
-    if (retired.contains(server.name)) gone.insert(HostOf(server.address));
+    if (!server.shard) continue;
+    (gone.contains(server.name) ? had_slots : in_use).insert(HostOf(server.address));
   }
   for (const ServerSpec& server : job.servers) {
     const std::string host(HostOf(server.address));
-    if (in_use.contains(host)) continue;
+    const bool is_gone = gone.contains(server.name);
+    if (in_use.contains(host) || (is_gone && had_slots.contains(host))) continue;
     --layout.spares;
-    if (!gone.contains(host) && std::ranges::count(spare_sites, host, &Site::host) == 0)
+    if (!is_gone && std::ranges::count(spare_sites, host, &Site::host) == 0)
       spare_sites.push_back({{host, server.zone}});
   }
   for (const std::string& text : AddressesOf(job)) {

@@ -37,10 +37,10 @@ void CheckLayout(const Layout& layout);
 // shard or more. The first few hosts with spare servers get a spare of the other roles too.
 void PlaceNodes(const std::vector<HostSpec>& hosts, const Layout& layout, Job& job);
 // Likewise gives it the servers of its `next_layout`, with as many replicas and spares as it has,
-// on ports that it does not use. A machine that has only spare servers, and is not among `hosts`,
-// stays a spare machine, unless one of those is `retired`.
+// on ports that it does not use. A machine that is not among `hosts` stays a spare machine if it
+// has servers other than those that are `gone`, and all of them are spares.
 void PlaceNextServers(const std::vector<HostSpec>& hosts, uint32_t shards,
-                      const std::set<std::string>& retired, Job& job);
+                      const std::set<std::string>& gone, Job& job);
 // Either the old servers' folders or the new ones' are deleted in the end. Throws InvalidArgument
 // if one of `leaving` holds a folder or a file that the job needs without them.
 void RequireOwnFolders(const Job& job, const std::vector<ServerSpec>& leaving);

@@ -3,7 +3,6 @@ not wait for it after a power cut. The control has no reshard.
 
 Promise: docs/deploy.md (Spare machines)
 """
-# Open: only a host's servers can be released, and this one has none.
 
 import time
 

@@ -3,7 +3,6 @@ must take the seat in etcd of a host that is lost. The control waits for it.
 
 Promise: docs/deploy.md (Spare machines)
 """
-# Open: its spare member is retired for good.
 
 import time
 

@@ -3,7 +3,6 @@ control adds a machine that is new to the job.
 
 Promise: docs/resharding.md (On several hosts)
 """
-# Open: its former entries make it count as retired.
 
 import re
 import time

@@ -44,16 +44,31 @@ std::optional<uint32_t> LayoutOfSender(const pb::Envelope& envelope) {
 }
 
 // None without the bundled etcd on several hosts.
-std::vector<std::string> ServersBeside(const CoordinatorConfig& config) {
+const pb::Node* SelfOnHostOfEtcd(const CoordinatorConfig& config) {
   const auto self = std::ranges::find(config.coordinators, config.name, &pb::Node::name);
-  std::vector<std::string> names;
-  if (config.etcd_members.empty() || self == config.coordinators.end()) return names;
-  const auto add = [&](const pb::Node& server) {
-    if (OnOneHost(server.address(), self->address())) names.push_back(server.name());
-  };
-  std::ranges::for_each(std::views::join(config.shards), add);
-  std::ranges::for_each(config.spares, add);
-  return names;
+  return config.etcd_members.empty() || self == config.coordinators.end() ? nullptr : &*self;
+}
+
+std::vector<std::string> ServersBeside(const CoordinatorConfig& config) {
+  const pb::Node* self = SelfOnHostOfEtcd(config);
+  return self == nullptr ? std::vector<std::string>() : ServersBeside(*self, config);
+}
+
+// Its members of etcd have left, and the machine has no other part in the job, or else this etcd
+// does not know that they have.
+bool HasLostItsMembers(const CoordinatorConfig& config, const pb::CommitRecord& record) {
+  const pb::Node* self = SelfOnHostOfEtcd(config);
+  if (self == nullptr) return false;
+  bool has_any = false;
+  bool is_unaware = false;
+  for (const EtcdCandidate& member : config.etcd_members) {
+    if (!OnOneHost(member.node.address(), self->address())) continue;
+    const std::string& name = member.node.name();
+    if (!IsRetired(name, record.slot_map().releases())) return false;
+    has_any = true;
+    is_unaware |= std::ranges::count(record.successions(), name, &pb::Succession::leaver) == 0;
+  }
+  return has_any && (is_unaware || ServersBeside(*self, config).empty());
 }
 
 }  // namespace
@@ -293,6 +308,7 @@ void Coordinator::FollowLayout(const pb::Layout& recorded) {
 // A retired machine gets no more job files, so it may not know etcd's members. With others like it,
 // it may even have founded a second etcd, whose record it has restored from the replicas.
 bool Coordinator::IsRetired() const {
+  if (HasLostItsMembers(config_, keeper_.record())) return true;
   return !neighbours_.empty() && std::ranges::all_of(neighbours_, [this](const std::string& name) {
     return paceline::IsRetired(name, keeper_.record().slot_map().releases());
   });
@@ -338,7 +354,9 @@ pb::Status Coordinator::Status(const pb::StatusRequest& request) const {
   status.set_version(keeper_.record().version());
   *status.mutable_successions() = keeper_.record().successions();
   for (const pb::Release& release : keeper_.record().slot_map().releases()) {
-    if (release.retired() && !request.brief()) status.add_retired(release.name());
+    const auto is_it = [&](const pb::Succession& change) { return change.leaver() == release.name(); };
+    if (release.retired() && !request.brief() && std::ranges::none_of(status.successions(), is_it))
+      status.add_retired(release.name());
   }
   for (uint32_t shard = 0; shard < roster_.shards() && !request.brief(); ++shard) {
     for (uint32_t index = 0; index < roster_.slots(shard).size(); ++index) {

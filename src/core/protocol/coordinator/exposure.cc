@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "core/base/host_name.h"
 
@@ -56,6 +57,15 @@ void Exposure::Review() {
   }
 }
 
+// This process may have been stopped, with all the others.
+Duration Exposure::ReviewPatience(Duration replace_timeout) {
+  const Time now = host_.Now();
+  const Duration gap = std::max(now - std::exchange(patience_reviewed_, now), keeper_.Silence());
+  if (gap < timing::kLongestStall && !roster_.CutOff()) last_well_ = now;
+  excused_until_ = std::max(excused_until_, now + std::min(now - last_well_, replace_timeout));
+  return now < excused_until_ ? Duration::max() : replace_timeout;
+}
+
 Duration Exposure::Absence(const pb::Node& node) const {
   for (const auto* times : {&worked_, &stood_by_}) {
     const auto found = times->find(PeerOfNode(node.name()));
@@ -76,6 +86,15 @@ bool Exposure::HearsHostOf(const pb::Node& node) const {
 
 bool Exposure::HasLostHostOf(const pb::Node& node) const {
   return !HearsHostOf(node) && host_.Now() - began_ > timing::kLongestStall;
+}
+
+std::optional<Duration> Exposure::AbsenceOfHostOf(const pb::Node& node) const {
+  std::optional<Duration> least;
+  for (const pb::Node& coordinator : config_.coordinators) {
+    if (OnOneHost(coordinator.address(), node.address()))
+      least = std::min(least.value_or(Duration::max()), Absence(coordinator));
+  }
+  return least;
 }
 
 std::vector<std::string> Exposure::Warnings() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,11 @@ class Exposure {
   // Both by the coordinators on its host.
   bool HearsHostOf(const pb::Node& node) const;
   bool HasLostHostOf(const pb::Node& node) const;
+  // None if no coordinator is there.
+  std::optional<Duration> AbsenceOfHostOf(const pb::Node& node) const;
+  // How long a machine may be away before it is replaced. In an outage all are silent, and they do
+  // not return at one instant. So nobody is replaced in one, nor for as long again afterwards.
+  Duration ReviewPatience(Duration replace_timeout);
 
  private:
   std::string OfEtcd() const;
@@ -40,6 +46,9 @@ class Exposure {
   const RecordKeeper& keeper_;
   const Time began_;
   const bool is_on_one_host_;
+  Time patience_reviewed_ = began_;
+  Time last_well_ = began_;
+  Time excused_until_ = began_;
   std::map<Peer, Time> worked_;
   std::map<Peer, Time> stood_by_;  // When each member of etcd was last seen to be a spare.
   std::vector<Time> had_slack_;    // By shard: when it last could have lost a replica.

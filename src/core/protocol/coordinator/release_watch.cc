@@ -10,19 +10,19 @@
 namespace paceline {
 namespace {
 
-pb::Release& EntryOf(const std::string& name, Releases& releases) {
-  const auto found = std::ranges::find(releases, name, &pb::Release::name);
-  pb::Release& release = found != releases.end() ? *found : *releases.Add();
-  release.set_name(name);
-  return release;
-}
-
 bool AreSame(const Releases& some, const Releases& others) {
   const auto bytes = [](const pb::Release& release) { return release.SerializeAsString(); };
   return std::ranges::equal(some, others, {}, bytes, bytes);
 }
 
 }  // namespace
+
+pb::Release& EntryOf(const std::string& name, Releases& releases) {
+  const auto found = std::ranges::find(releases, name, &pb::Release::name);
+  pb::Release& release = found != releases.end() ? *found : *releases.Add();
+  release.set_name(name);
+  return release;
+}
 
 ReleaseWatch::ReleaseWatch(const CoordinatorConfig& config, const ReplicaRoster& roster,
                            RecordKeeper& keeper, EventLog& event_log,
@@ -39,8 +39,9 @@ void ReleaseWatch::GiveUpSilent(const pb::GoOn& consent, Version version) {
   std::vector<pb::Release> silent;
   for (const std::string& name : consent.without()) {
     const auto known = std::ranges::find(keeper_.releases(), name, &pb::Release::name);
-    if (known != keeper_.releases().end() && known->away()) continue;
-    if (!IsServer(name) || roster_.CanAnswer(name)) continue;
+    const bool is_listed = known != keeper_.releases().end();
+    const bool is_silent = IsServer(name) && !roster_.CanAnswer(name);
+    if (is_listed ? known->away() || !is_silent : !is_silent && !IsSpareMember(name)) continue;
     silent.emplace_back().set_name(name);
     silent.back().set_away(true);
   }
@@ -85,7 +86,7 @@ void ReleaseWatch::Inherit(const pb::LedgerState& ledger) {
 void ReleaseWatch::OnVacate(const pb::MoveRequest& request) {
   Releases releases = keeper_.releases();
   for (const std::string& name : request.vacate()) {
-    if (!IsServer(name)) continue;
+    if (!IsServer(name) && !IsSpareMember(name)) continue;
     pb::Release& release = EntryOf(name, releases);
     release.set_also_vacated(release.given_up_at() != 0);
   }
@@ -96,6 +97,10 @@ void ReleaseWatch::Review() {
   if (keeper_.releases().empty()) return;
   Releases releases;
   for (pb::Release release : keeper_.releases()) {
+    if (IsSpareMember(release.name())) {
+      *releases.Add() = std::move(release);
+      continue;
+    }
     const bool is_vacated = IsVacated(release) && !IsIncoming(release.name());
     if (Serves(release.name())) release.clear_given_up_at();
     release.set_also_vacated(is_vacated && release.given_up_at() != 0);
@@ -118,6 +123,14 @@ bool ReleaseWatch::IsServer(const std::string& name) const {
   return roster_.FindServer(name) != nullptr || std::ranges::any_of(config_.spares, is_it) ||
          std::ranges::any_of(std::views::join(config_.shards), is_it) ||
          std::ranges::any_of(keeper_.assignments(), is_it, &pb::Assignment::node);
+}
+
+bool ReleaseWatch::IsSpareMember(const std::string& name) const {
+  const auto& members = config_.etcd_members;
+  const auto member = std::ranges::find(members, name, [](auto& one) { return one.node.name(); });
+  if (member == members.end()) return false;
+  const EtcdSeats seats = SeatsOf(members, keeper_.successions());
+  return !seats.empty() && seats[member - members.begin()] == EtcdSeat::kSpare;
 }
 
 bool ReleaseWatch::Serves(const std::string& name) const {

@@ -13,8 +13,12 @@ inline bool IsVacated(const pb::Release& release) {
   return release.given_up_at() == 0 || release.also_vacated();
 }
 
+// Adds it if it is missing.
+pb::Release& EntryOf(const std::string& name, Releases& releases);
+
 // Keeps the slot map's list of servers that the operator has drained or given up. A recovery waits
-// for none of them that was away, so each counts as away only for as long as it is.
+// for none of them that was away, so each counts as away only for as long as it is. Spare members of etcd
+// enter the list here too, and SeatPlanner keeps their entries.
 class ReleaseWatch {
  public:
   ReleaseWatch(const CoordinatorConfig& config, const ReplicaRoster& roster, RecordKeeper& keeper,
@@ -37,6 +41,7 @@ class ReleaseWatch {
  private:
   void GiveUp(const std::vector<pb::Release>& servers, Version version);
   bool IsServer(const std::string& name) const;
+  bool IsSpareMember(const std::string& name) const;
   bool Serves(const std::string& name) const;
   bool IsIncoming(const std::string& name) const;
   bool IsAway(const pb::Release& release) const;

@@ -7,6 +7,8 @@
 #include <set>
 
 #include "core/base/host_name.h"
+#include "core/protocol/coordinator/lost_machines.h"
+#include "core/protocol/coordinator/release_watch.h"
 
 namespace paceline {
 namespace {
@@ -16,12 +18,21 @@ constexpr Duration kPatienceWithLiveHost = 60s;
 
 }  // namespace
 
-// One seat changes at a time, and only while all the others vote. So any majority of the members
-// before it has a member in common with any majority of those after it.
 void SeatPlanner::Review(Duration patience) {
   if (keeper_.successions().size() != keeper_.record().successions_size()) return;
   const EtcdSeats seats = SeatsOf(members_, keeper_.successions());
-  RetireReleasedSpares(seats);
+  if (seats.empty()) return;
+  ReviewSeats(seats, patience);
+  for (size_t i = 0; i < seats.size(); ++i) {
+    if (seats[i] == EtcdSeat::kSpare && IsGoneForGood(members_[i].node, patience))
+      Retire(i, std::nullopt);
+  }
+  UpdateReleases();
+}
+
+// One seat changes at a time, and only while all the others vote. So any majority of the members
+// before it has a member in common with any majority of those after it.
+void SeatPlanner::ReviewSeats(const EtcdSeats& seats, Duration patience) {
   std::vector<size_t> absent;
   for (size_t i = 0; i < seats.size(); ++i) {
     if (seats[i] == EtcdSeat::kSeated && !exposure_.HasJustWorked(members_[i].node))
@@ -61,20 +72,54 @@ std::optional<size_t> SeatPlanner::BestSpare(const EtcdSeats& seats, size_t leav
   return best;
 }
 
+// It goes with its machine's servers. If a reshard has left it none, it is judged as they would be.
+bool SeatPlanner::IsGoneForGood(const pb::Node& spare, Duration patience) const {
+  if (!exposure_.HasLostHostOf(spare)) return false;
+  const Releases& releases = keeper_.releases();
+  if (const auto servers = ServersBeside(spare, config_); !servers.empty())
+    return std::ranges::all_of(servers, [&](auto& name) { return IsRetired(name, releases); });
+  return config_.layout != 0 && exposure_.AbsenceOfHostOf(spare) >= patience &&
+         std::ranges::count(releases, spare.name(), &pb::Release::name) == 0;
+}
+
 // No recovery waits for a silent machine that was drained or given up, so no founding should.
-void SeatPlanner::RetireReleasedSpares(const EtcdSeats& seats) {
-  const auto is_away = [this](const pb::Node& server) {
-    const auto release = std::ranges::find(keeper_.releases(), server.name(), &pb::Release::name);
-    return release != keeper_.releases().end() && release->away();
-  };
+void SeatPlanner::ReviewRelease(const pb::Node& spare, Releases& releases) {
+  const bool is_lost = exposure_.HasLostHostOf(spare);
+  if (std::ranges::count(releases, spare.name(), &pb::Release::name) == 0) {
+    if (!is_lost) return;
+    const auto is_away = [&](const std::string& server) {
+      const auto release = std::ranges::find(releases, server, &pb::Release::name);
+      return release != releases.end() && release->away();
+    };
+    const std::vector<std::string> servers = ServersBeside(spare, config_);
+    if (servers.empty() || !std::ranges::all_of(servers, is_away)) return;
+  }
+  pb::Release& release = EntryOf(spare.name(), releases);
+  const bool away = is_lost || (release.away() && !exposure_.HearsHostOf(spare));
+  if (away == release.away()) return;
+  release.set_away(away);
+  event_log_.Note("recovery", spare.name() + (away ? " has left, and etcd will not wait for it"
+                                                   : " is back, and etcd will wait for it"));
+}
+
+void SeatPlanner::UpdateReleases() {
+  Releases releases = keeper_.releases();
+  const EtcdSeats seats = SeatsOf(members_, keeper_.successions());
   for (size_t i = 0; i < seats.size(); ++i) {
     const pb::Node& member = members_[i].node;
-    if (seats[i] != EtcdSeat::kSpare || !exposure_.HasLostHostOf(member)) continue;
-    std::vector<pb::Node> servers = config_.spares;
-    std::ranges::copy(std::views::join(config_.shards), std::back_inserter(servers));
-    std::erase_if(servers, [&](auto& one) { return !OnOneHost(one.address(), member.address()); });
-    if (!servers.empty() && std::ranges::all_of(servers, is_away)) Retire(i, std::nullopt);
+    // A record from old disks may not know that it has left, and the job has gone on from that.
+    const bool is_void = seats[i] == EtcdSeat::kSeated ||
+                         (seats[i] == EtcdSeat::kSpare && IsRetired(member.name(), releases));
+    const auto entry = std::ranges::find(releases, member.name(), &pb::Release::name);
+    if (is_void && entry != releases.end()) releases.erase(entry);
+    if (seats[i] == EtcdSeat::kSpare) ReviewRelease(member, releases);
   }
+  for (const pb::Succession& change : keeper_.successions()) {
+    pb::Release& release = EntryOf(change.leaver(), releases);
+    release.set_away(true);
+    release.set_retired(true);
+  }
+  keeper_.Release(std::move(releases));
 }
 
 std::string SeatPlanner::Warning() const {

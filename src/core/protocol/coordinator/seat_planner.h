@@ -9,6 +9,10 @@ namespace paceline {
 
 // Gives the seat of a lost member of etcd to a spare. It only writes that in the commit record, and
 // the spare's host does the rest.
+//
+// It also keeps the members' entries among the slot map's releases. A spare that the operator has
+// released is away for as long as its host is, and may be seated later. One that has left is
+// retired there too, so that the replicas know of it.
 class SeatPlanner {
  public:
   SeatPlanner(const CoordinatorConfig& config, RecordKeeper& keeper, const Exposure& exposure,
@@ -25,7 +29,10 @@ class SeatPlanner {
   std::string Warning() const;
 
  private:
-  void RetireReleasedSpares(const EtcdSeats& seats);
+  void ReviewSeats(const EtcdSeats& seats, Duration patience);
+  bool IsGoneForGood(const pb::Node& spare, Duration patience) const;
+  void ReviewRelease(const pb::Node& spare, Releases& releases);
+  void UpdateReleases();
   // The seated members but `except` that are in this one's zone.
   size_t InZoneOf(size_t member, const EtcdSeats& seats, size_t except) const;
   std::optional<size_t> BestSpare(const EtcdSeats& seats, size_t leaver) const;

@@ -100,7 +100,7 @@ class Sequencer {
   ReleaseWatch releases_;
   Exposure exposure_{config_, host_, roster_, keeper_};
   SeatPlanner seats_{config_, keeper_, exposure_, event_log_};
-  LostMachines lost_machines_{config_, host_, roster_, keeper_, event_log_};
+  LostMachines lost_machines_{config_, host_, roster_, exposure_, keeper_, event_log_};
   Outsiders outsiders_{host_, roster_, keeper_, director_, event_log_};
   ClientRoster clients_;
   WorkerWatch watch_;

@@ -34,6 +34,7 @@ struct EtcdStanding {
 // By member. None for one whose host does not answer.
 using EtcdSurvey = std::span<const std::optional<EtcdStanding>>;
 
+RecordFloor HighestFloorIn(EtcdSurvey survey);
 // As a working majority has them, or else as the highest floor that is heard of.
 EtcdSeats SeatsIn(EtcdSurvey survey, std::span<const EtcdCandidate> members);
 

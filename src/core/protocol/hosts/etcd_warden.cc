@@ -66,11 +66,11 @@ std::vector<std::optional<EtcdStanding>> EtcdWarden::WithOwn(Survey survey) cons
 // None if the job files differ.
 std::optional<EtcdWarden::Hearing> EtcdWarden::Hear(Survey survey) const {
   Hearing heard;
-  std::vector<RecordFloor> floors;
+  heard.highest = HighestFloorIn(survey);
   for (size_t i = 0; i < survey.size(); ++i) {
     EtcdStanding one = survey[i].value_or(EtcdStanding{.roster = own_.roster});
-    floors.push_back(one.floor);
-    if (seats_[i] == EtcdSeat::kSpare && (one.ticket == 0 || one.roster != own_.roster))
+    if (seats_[i] == EtcdSeat::kSpare && (one.ticket == 0 || one.roster != own_.roster) &&
+        (survey[i] || !IsAway(members_[i].node.name(), heard.highest)))
       heard.spares_have_offered = false;
     if (seats_[i] != EtcdSeat::kSeated) continue;
     // With an outdated job file, it would evict the member that has replaced another.
@@ -80,7 +80,6 @@ std::optional<EtcdWarden::Hearing> EtcdWarden::Hear(Survey survey) const {
     if (i == member_) heard.own = heard.seated.size();
     heard.seated.push_back(std::move(one));
   }
-  heard.highest = HighestFloor(floors);
   return heard;
 }
 

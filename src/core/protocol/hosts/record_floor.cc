@@ -21,6 +21,15 @@ pb::CommitRecord RecordOf(const RecordFloor& floor) {
   return record;
 }
 
+bool IsAway(const std::string& member, const RecordFloor& floor) {
+  pb::CommitRecord record = RecordOf(floor);
+  if (record.slot_map_hash() != 0 && !record.mutable_slot_map()->ParseFromString(floor.slot_map))
+    return false;
+  return std::ranges::any_of(record.slot_map().releases(), [&](const pb::Release& release) {
+    return release.name() == member && release.away();
+  });
+}
+
 bool IsAhead(const RecordFloor& floor, const RecordFloor& other) {
   const pb::CommitRecord a = RecordOf(floor);
   const pb::CommitRecord b = RecordOf(other);

@@ -32,6 +32,8 @@ struct RecordFloor {
 
 // Empty if it is damaged.
 pb::CommitRecord RecordOf(const RecordFloor& floor);
+// Whether it says that the operator has released this spare member, and that its host is away.
+bool IsAway(const std::string& member, const RecordFloor& floor);
 // By their rounds, and then by when they were written.
 bool IsAhead(const RecordFloor& floor, const RecordFloor& other);
 RecordFloor HighestFloor(std::span<const RecordFloor> floors);
