@@ -41,6 +41,11 @@ class SpareMachines : public Story {
     ASSERT_THAT(machines_->voters(), ElementsAre(3, 4, 5));
   }
 
+  void RestartTheFirstThree() {
+    for (const size_t machine : {0, 1, 2}) machines_->CutPower(machine);
+    for (const size_t machine : {0, 1, 2}) machines_->SwitchOn(machine);
+  }
+
   void ExpectAllIsThere() {
     AwaitProgress(30s);
     Observe();
@@ -151,20 +156,78 @@ TEST_F(SpareMachines, NoSeatMovesWhileTheOneBeforeIsEmpty) {
   ExpectAllIsThere();
 }
 
-TEST_F(SpareMachines, OneThatIsLostUnusedIsAwaitedUntilItIsGivenUp) {
+TEST_F(SpareMachines, OneThatIsLostUnusedIsRetiredInTime) {
   StartMachines(1);
   machines_->CutPower(3);
+  RunFor(4s);
+  machines_->SwitchOn(3);
   RunFor(10s);
-  const auto restart = [this] {
-    for (const size_t machine : {0, 1, 2}) machines_->CutPower(machine);
-    for (const size_t machine : {0, 1, 2}) machines_->SwitchOn(machine);
-  };
-  restart();
+  ASSERT_EQ(machines_->seats()[3], EtcdSeat::kSpare);
+  machines_->CutPower(3);
+  RunFor(10s);
+  RestartTheFirstThree();
+  ExpectAllIsThere();
+  machines_->SwitchOn(3);
+  machines_->CutPower(0);
+  RunFor(15s);
+  EXPECT_THAT(machines_->voters(), ElementsAre(0, 1, 2));
+  EXPECT_EQ(world_.counted("slot moved"), 0);
+}
+
+TEST_F(SpareMachines, OneThatHasYetToStartIsNotRetired) {
+  StartMachines(1);
+  machines_->CutPower(3);
+  for (const size_t machine : {0, 1, 2}) {
+    machines_->CutPower(machine);
+    machines_->SwitchOn(machine);
+    RunFor(1500ms);
+  }
+  RunFor(15s);
+  machines_->SwitchOn(3);
+  machines_->CutPower(0);
+  RunFor(10s);
+  EXPECT_THAT(machines_->voters(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(SpareMachines, OneThatIsLateIsAwaitedUntilItIsGivenUpAndAgainOnceItIsBack) {
+  StartMachines(1);
+  machines_->CutPower(3);
+  RestartTheFirstThree();
   ExpectStandstill();
   machines_->GoOnWithout(3);
-  RunFor(5s);
-  restart();
+  RunFor(15s);
+  RestartTheFirstThree();
   ExpectAllIsThere();
+
+  machines_->SwitchOn(3);
+  RunFor(3s);
+  machines_->CutPower(3);
+  RestartTheFirstThree();
+  ExpectStandstill();
+  machines_->SwitchOn(3);
+  ExpectAllIsThere();
+  machines_->CutPower(0);
+  RunFor(10s);
+  EXPECT_THAT(machines_->voters(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(SpareMachines, AnOutageOfAllLinksUsesNoneUp) {
+  StartMachines();
+  const size_t holder = job_->ActiveCoordinator().name().back() - 'a';
+  const size_t late = (holder + 1) % Machines::kCount;
+  for (size_t machine = 0; machine < machines_->count(); ++machine) {
+    if (machine != holder) machines_->Isolate(machine);
+  }
+  RunFor(65s);
+  machines_->Reconnect((holder + 2) % Machines::kCount);
+  machines_->Reconnect(3);
+  RunFor(3s);
+  for (const size_t machine : {late, size_t{4}, size_t{5}}) machines_->Reconnect(machine);
+  RunFor(10s);
+  ExpectAllIsThere();
+  EXPECT_EQ(world_.counted("slot moved"), 0);
+  EXPECT_THAT(job_->etcd().record().successions(), testing::IsEmpty());
+  EXPECT_THAT(job_->etcd().record().slot_map().releases(), testing::IsEmpty());
 }
 
 TEST_F(SpareMachines, OneInTheLostZoneIsPreferredAndACrowdedZoneIsNamed) {

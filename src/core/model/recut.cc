@@ -49,8 +49,7 @@ std::vector<Payload> Recut(std::span<const Payload> slices, uint32_t shards, con
   std::ranges::transform(slices, wide.begin(), WidenSlice);
   std::map<TableId, std::vector<Section>> tables;
   for (const Payload& slice : wide) {
-    for (Section section : DecodeSlice(slice)) {
-      section.coarsest = Encoding::kFloat32;
+    for (const Section& section : DecodeSlice(slice)) {
       if (!IsPlaceable(section, catalog)) return std::vector(shards, CopyOf(section));
       tables[section.table].push_back(section);
     }

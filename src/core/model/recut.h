@@ -12,7 +12,7 @@ namespace paceline {
 // the catalog as it was. If not, the shards get some of its values as they are, and refuse them.
 std::vector<Payload> RecutUpload(std::span<const Payload> slices, uint32_t shards,
                                  const Catalog& catalog);
-// Likewise for gradients. What was rounded comes out in float32, and is not rounded again.
+// Likewise for gradients. What was rounded comes out in float32, and keeps its mark.
 std::vector<Payload> RecutPush(std::span<const Payload> slices, uint32_t shards,
                                const Catalog& catalog);
 

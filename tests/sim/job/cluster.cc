@@ -69,6 +69,14 @@ SlotMap FirstSlotMap(const Plan& plan) {
 
 }  // namespace
 
+void SetLayout(const pb::Layout& layout, CoordinatorConfig& config) {
+  config.layout = layout.number();
+  config.shards.clear();
+  for (const pb::Layout::Shard& shard : layout.shards())
+    config.shards.emplace_back(shard.replicas().begin(), shard.replicas().end());
+  config.spares.assign(layout.spares().begin(), layout.spares().end());
+}
+
 Cluster::Cluster(World& world, Plan plan)
     : world_(world),
       plan_(std::move(plan)),
@@ -149,6 +157,24 @@ void Cluster::PrepareLayout(uint32_t shards) {
     *layout.add_spares() = add(node, std::nullopt);
 }
 
+pb::Layout Cluster::AddLayout(uint32_t shards, std::span<const size_t> hosts,
+                              std::span<const size_t> spare_hosts) {
+  pb::Layout layout;
+  layout.set_number(++last_layout_);
+  const auto add = [&](pb::Node& node, size_t host, uint32_t shard, bool is_spare) {
+    node.set_name(fmt::format("{}{}h{}.{}", is_spare ? "x" : "s", shard, host, layout.number()));
+    node.set_address(fmt::format("host{}:{}", host, replicas_.size()));
+    node.set_layout(layout.number());
+    AddReplica(node, is_spare ? std::nullopt : std::optional(shard), shards);
+  };
+  for (uint32_t shard = 0; shard < shards; ++shard) {
+    pb::Layout::Shard& replicas = *layout.add_shards();
+    for (const size_t host : hosts) add(*replicas.add_replicas(), host, shard, false);
+    for (const size_t host : spare_hosts) add(*layout.add_spares(), host, shard, true);
+  }
+  return layout;
+}
+
 // The command has to hear of it from a coordinator that commits.
 void Cluster::FollowLayout() {
   if (!next_layout_) return;
@@ -161,14 +187,7 @@ void Cluster::FollowLayout() {
   }
   const pb::Layout layout = std::exchange(next_layout_, std::nullopt).value();
   if (!has_moved) return;
-  for (CoordinatorProcess& coordinator : coordinators_) {
-    CoordinatorConfig& config = coordinator.config();
-    config.layout = layout.number();
-    config.shards.clear();
-    for (const pb::Layout::Shard& shard : layout.shards())
-      config.shards.emplace_back(shard.replicas().begin(), shard.replicas().end());
-    config.spares.assign(layout.spares().begin(), layout.spares().end());
-  }
+  for (CoordinatorProcess& coordinator : coordinators_) SetLayout(layout, coordinator.config());
 }
 
 Worker& Cluster::StartWorker(const std::string& name, const Habits& habits) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,9 @@
 #include "sim/world/nodes.h"
 
 namespace paceline::sim {
+
+// As the job file is rewritten after a move.
+void SetLayout(const pb::Layout& layout, CoordinatorConfig& config);
 
 // A whole job in one world, with the oracles watching. Its servers and operator start at once.
 class Cluster {
@@ -27,6 +31,9 @@ class Cluster {
   // As `paceline reshard` does, with the job file's part in it. With the number of shards that the
   // job has, it abandons a reshard or tidies up after one. It may have to be run again.
   void Reshard(uint32_t shards);
+  // For a job on Machines, by their numbers. It starts none of the servers.
+  pb::Layout AddLayout(uint32_t shards, std::span<const size_t> hosts,
+                       std::span<const size_t> spare_hosts);
   uint32_t shards() const {
     return history_.ledger().state().shards() == 0 ? plan_.shards
                                                    : history_.ledger().state().shards();

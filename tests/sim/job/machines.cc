@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/base/host_name.h"
+
 namespace paceline::sim {
 
 std::vector<Process*> Machines::Machine::Processes() const {
@@ -14,7 +16,8 @@ Machines::Machines(Cluster& cluster)
     : cluster_(cluster),
       world_(cluster.world()),
       machines_(kCount + cluster.plan().spare_machines),
-      members_(cluster.coordinators().front().config().etcd_members) {
+      members_(cluster.coordinators().front().config().etcd_members),
+      job_file_(cluster.coordinators().front().config()) {
   members_.resize(count());
   const uint32_t shards = cluster.plan().shards;
   for (size_t i = 0; i < count(); ++i) {
@@ -40,7 +43,28 @@ void Machines::SwitchOn(size_t machine) {
   Machine& own = machines_[machine];
   if (own.warden) return;
   own.warden.emplace(machine, members_);
-  for (Process* process : own.Processes()) process->Start();
+  StartServers(machine);
+  own.coordinator->Start();
+}
+
+void Machines::StartServers(size_t machine) {
+  const CoordinatorConfig& file = machines_[machine].coordinator->config();
+  for (ReplicaProcess* replica : machines_[machine].replicas) {
+    const bool is_next = file.next_layout.number() != 0 && replica->layout() == file.next_layout.number();
+    replica->layout() == file.layout || is_next ? replica->Start() : replica->Kill();
+  }
+}
+
+void Machines::HandOut(size_t machine, const CoordinatorConfig& job_file) {
+  Machine& own = machines_[machine];
+  CoordinatorConfig& file = own.coordinator->config() = job_file;
+  file.name = own.coordinator->name();
+  for (ReplicaProcess& replica : cluster_.replicas()) {
+    if (HostOf(replica.node().address()) == fmt::format("host{}", machine) &&
+        std::ranges::count(own.replicas, &replica) == 0)
+      own.replicas.push_back(&replica);
+  }
+  if (own.warden) StartServers(machine);
 }
 
 void Machines::CutPower(size_t machine) {
@@ -100,7 +124,7 @@ void Machines::ReplaceDisk(size_t machine, const DiskImage& image) {
   own.etcd = image.etcd;
   for (size_t i = 0; i < own.replicas.size(); ++i) {
     own.replicas[i]->disk().contents() =
-        image.replicas.empty() ? SimulatedDisk::Contents() : image.replicas[i];
+        i < image.replicas.size() ? image.replicas[i] : SimulatedDisk::Contents();
   }
 }
 
@@ -110,6 +134,7 @@ void Machines::GoOnWithout(size_t machine) {
   consent.set_generation(cluster_.etcd().record().generation() + kLeap);
   for (const Process* process : machines_[machine].Processes())
     consent.add_without(process->name());
+  consent.add_without(members_[machine].node.name());
   for (Machine& other : machines_) {
     if (other.Answers()) other.warden->GoOn(Time() + world_.now());
   }

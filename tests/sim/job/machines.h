@@ -51,13 +51,18 @@ class Machines {
   DiskImage CopyDisk(size_t machine);
   // While it is off.
   void ReplaceDisk(size_t machine, const DiskImage& image);
+
+  // The operator's. A machine runs the servers of its own copy.
+  CoordinatorConfig& job_file() { return job_file_; }
+  // Its coordinator reads it at its next start.
+  void HandOut(size_t machine, const CoordinatorConfig& job_file);
   // What `paceline go-on` does.
   void GoOnWithout(size_t machine);
 
  private:
   struct Machine {
     CoordinatorProcess* coordinator = nullptr;
-    std::vector<ReplicaProcess*> replicas;
+    std::vector<ReplicaProcess*> replicas;  // Of all layouts.
     MemberData etcd;
     std::optional<EtcdWarden> warden;  // While it is on.
     bool isolated = false;
@@ -68,6 +73,7 @@ class Machines {
     uint64_t founding() const { return warden ? warden->standing().founding : 0; }
   };
 
+  void StartServers(size_t machine);
   void KeepTending(size_t machine);
   void Tend(size_t machine);
   bool TakeSeat(size_t machine);
@@ -82,6 +88,7 @@ class Machines {
   World& world_;
   std::vector<Machine> machines_;
   std::vector<EtcdCandidate> members_;
+  CoordinatorConfig job_file_;
   std::map<uint64_t, std::set<size_t>> voters_;  // By founding.
   uint64_t serving_ = 0;                         // The founding that last had a majority.
   uint64_t writes_ = 0;

@@ -72,6 +72,7 @@ class ReplicaProcess : public Hosted<ReplicaHost> {
 
   pb::ReplicaBeat Report() const { return replica_ ? replica_->Report() : pb::ReplicaBeat(); }
   bool IsWitness() const { return replica_ && replica_->IsWitness(); }
+  const pb::Node& node() const { return config_.node; }
   uint32_t layout() const { return config_.node.layout(); }
   // For good, with its disk.
   void Retire();

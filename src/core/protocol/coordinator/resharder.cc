@@ -65,6 +65,7 @@ void Resharder::SendFills() {
   sent_at_ = host_.Now();
   Message brief;
   *brief.envelope.mutable_fill()->mutable_copy() = copy();
+  brief.envelope.mutable_fill()->set_paced(!holds());
   Message full = brief;
   for (uint32_t index = 0; index < roster_.shards(); ++index) {
     pb::Placement::Shard& shard = *full.envelope.mutable_fill()->mutable_sources()->add_shards();

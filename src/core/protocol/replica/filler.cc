@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/protocol/timing/replication.h"
+#include "core/protocol/timing/resharding.h"
 #include "core/protocol/wire/capacity.h"
 
 namespace paceline {
@@ -45,6 +47,8 @@ void Filler::OnFill(Peer from, const pb::Fill& fill, bool is_in_use) {
   } else if (copy.round() > fill_.copy().round() && !sources.empty() && TryToGiveUp()) {
     fill_ = fill;
     bytes_ = 0;
+    rest_due_ = {};
+    was_fetching_ = false;
     tries_.assign(sources.size(), 0);
     const bool fits =
         copy.since() == 0 ? copy.version() > ledger_.version() : copy.since() == ledger_.round();
@@ -111,7 +115,20 @@ std::vector<Payload> Filler::TakePieces() {
   return pieces;
 }
 
+// While the job trains, the links are left to its workers for half of the time.
+void Filler::CountRest() {
+  const Duration passed = host_.Now() - std::exchange(counted_, host_.Now());
+  rest_due_ = std::clamp<Duration>(rest_due_ + (was_fetching_ ? passed : -passed), 0s,
+                                   timing::kLongestRestInCopy);
+}
+
 void Filler::Continue() {
+  CountRest();
+  Advance();
+  was_fetching_ = fill_.paced() && std::ranges::any_of(downloads_, &ImageDownload::awaits_pieces);
+}
+
+void Filler::Advance() {
   if (busy_ || downloads_.empty()) return;
   if (const auto failed = std::ranges::find_if(downloads_, &ImageDownload::failed);
       failed != downloads_.end()) {
@@ -123,6 +140,10 @@ void Filler::Continue() {
   }
   if (loader_ && std::max(bytes_, loader_->shard()->bytes()) > WithHeadroom(LimitOf(capacity_)))
     return End(pb::Filled::NO_ROOM);
+  // Each piece that is taken asks for another.
+  if (rest_due_ > timing::kReplicaTick &&
+      !std::ranges::all_of(downloads_, &ImageDownload::has_asked_for_all))
+    return;
   std::vector<Payload> pieces = TakePieces();
   const bool is_done = std::ranges::all_of(downloads_, &ImageDownload::done);
   if (!loader_) {

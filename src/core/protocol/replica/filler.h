@@ -35,6 +35,8 @@ class Filler {
  private:
   void Start();
   void Continue();
+  void Advance();
+  void CountRest();
   std::vector<Payload> TakePieces();
   void Finish();
   void End(pb::Filled::Failure failure);
@@ -56,6 +58,9 @@ class Filler {
   std::vector<int> tries_;               // By old shard.
   std::deque<ImageDownload> downloads_;  // Likewise.
   uint64_t bytes_ = 0;
+  bool was_fetching_ = false;  // Since `counted_`.
+  Time counted_;
+  Duration rest_due_{};
   std::shared_ptr<ImageLoader> loader_;  // For a whole copy.
   std::vector<Payload> pieces_;          // For changes, which count all or not at all.
 };

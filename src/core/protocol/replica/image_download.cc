@@ -41,7 +41,7 @@ void ImageDownload::OnPiece(Peer from, Message message) {
 }
 
 void ImageDownload::Tick() {
-  if (failed_ || taken_ + arrived_.size() == requested_) return;
+  if (failed_ || !awaits_pieces()) return;
   if (const Progress progress = host_.ProgressWith(source_); progress.receiving) {
     waiting_since_ = std::max(waiting_since_, progress.heard.value_or(waiting_since_));
   }

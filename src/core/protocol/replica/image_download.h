@@ -21,6 +21,8 @@ class ImageDownload {
   // The next piece in order, if it has arrived.
   std::optional<Payload> Next();
   bool done() const { return pieces_ > 0 && taken_ == pieces_; }
+  bool has_asked_for_all() const { return requested_ == pieces_; }
+  bool awaits_pieces() const { return taken_ + arrived_.size() < requested_; }
   // The source has no such image, or has stopped answering.
   bool failed() const { return failed_; }
 

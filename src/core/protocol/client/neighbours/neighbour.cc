@@ -16,11 +16,8 @@ Neighbour::Neighbour(Host& host, AggregatorHost* aggregator_host, const JobView&
       offers_(host, aggregator_host, job, stager, aggregators_, std::move(beat)) {}
 
 bool Neighbour::IsShared(const std::vector<Payload>& slices) const {
-  const BufferSource* memory = aggregator_host_->shared_memory();
-  const auto is_shared = [&](const Bytes& part) { return !memory || memory->Holds(part.data()); };
   return !std::ranges::all_of(slices, &Payload::empty) &&
-         std::ranges::all_of(
-             slices, [&](const Payload& slice) { return std::ranges::all_of(slice, is_shared); });
+         LieIn(aggregator_host_->shared_memory(), slices);
 }
 
 Peer Neighbour::AggregatorFor(const std::vector<Payload>& slices) const {

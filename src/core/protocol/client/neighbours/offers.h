@@ -10,6 +10,9 @@
 
 namespace paceline {
 
+// True without any.
+bool LieIn(const BufferSource* memory, const std::vector<Payload>& slices);
+
 // A worker's steps on their way through an aggregator. It keeps each step's slices, so that a step
 // whose group breaks up can join another, or be staged alone.
 class Offers {
@@ -38,7 +41,7 @@ class Offers {
 
   void OnSummed(Peer from, const pb::Summed& summed);
   void OnHold(const pb::View::Hold& hold);
-  // The job has other servers, to which each step goes alone.
+  // The job has other servers, for which each step is cut and offered again.
   void OnLayout();
   void OnPlacement();
   void OnAggregatorLost(Peer aggregator);
