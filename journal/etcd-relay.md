@@ -34,7 +34,22 @@ The longest time without an acknowledgement, with three hosts in namespaces. The
 | It is paused for 4 s, six times | 5.2 s | 0.6 s |
 | The link of etcd's leader is down for 4 s and up for 1 to 2, eight times | Not run | 0.7 s, and no member restarted |
 
-A second machine that is lost 1 s after the first one's return costs 0.5 to 0.9 s. Lost after 0.3 s, it costs 14 s, as about 11 were reported before. We did not trace that.
+A second machine that is lost 1 s after the first one's return costs 0.5 to 0.9 s. Lost after 0.3 s, it costs 14 s, as about 11 were reported before.
+
+## A joining member's questions
+
+Etcd's own log traced those 14 s. A member that joins asks each peer in turn for the members, for its version, and whether a downgrade is under way. Only then does it vote.
+The three calls to the lost peer took 2.5 s each. We had guessed that much, but not the other 5.6 s: the living peer answers the last question through a majority, which only the asker's vote could restore.
+
+| option | verdict |
+|---|---|
+| Fail dials at once while a peer is silent | It leaves the 5.6 s |
+| Write the member a log, so that it starts as if restarted | It ties us to etcd's files, where today we only read them |
+| Found a new etcd from the two hosts | The record loses its proof, and a replica that has just started cannot vouch |
+| **The relay ends a joining member's calls after 0.5 s of silence** | Chosen: 3.6, 3.6 and 3.2 s, against 14.4 to 14.8. Etcd needs one peer's answer to the first two questions, and none to the last |
+
+The rule must end once the member runs, since Raft's streams are often idle. We first ended it when the member answered a caller, which changed nothing: its listener shakes hands from the start.
+It now ends when the member has two calls to one peer. On a machine so slow that no peer answers in time, the member exits, and its next try has no such limit.
 
 ## Stale reads
 

@@ -39,5 +39,15 @@ a backup that is put back in the job's place must not get the later steps. A res
 written the files out. `up` refuses, and says so. Until the deletion a move cannot be told from a backup, so closing this means that deleting a job does not delete its data.
 `kill_amid_a_move_loses_steps.py` shows it.
 
+**Why no guard closes it.** Take three runs that agree until a step is acknowledged. In the first the folder is then moved, in the second only deleted, and in the third nothing happens. In the first two the replicas never run again.
+The first needs the step to have a name outside the folder before it is acknowledged. The second forbids that name, and the third forbids holding the step back. Only a sign of the copy tells them apart, and `noatime` gives none.
+Below a folder that the replicas may not write in, there is no such name in any case.
+
+| last options | verdict |
+|---|---|
+| A job that cannot be moved by halves | Root's `mv` is stopped only by `chattr` or a mount point, which need rights that a job lacks. One file for all of the job is still copied from its start to its end |
+| Acknowledge nothing once the folder is no longer one's own | That is so already. The lost steps were acknowledged while it still was |
+| Link once the log itself has been read, and not only the notice | It would close the script's order, but not `noatime` or the folder above. The replica reads its own log, so each such read would need hiding, and any look into `data` would leave a second folder. Not built, for a window of 20 ms |
+
 **Tests.** `kill_after_a_move_loses_steps.py` runs a real `mv` with and without root's rights, and a plain deletion. `MovedFolder.*` has spares, and
 replicas that get no moment.

@@ -70,7 +70,7 @@ The active coordinator says when etcd or a shard has had a bare majority for 2.5
 
 In the first run the replicas were replaced 33 to 34 s after each loss, of which 30 s are `replace_timeout`. It has not run on separate machines, or with large shards, whose copying would take longer.
 
-The simulator runs the real coordinator and the real rules of the hosts over a model of Raft, which now has a set of voters for each founding. It has no learner's catching up, and its surveys are taken at one instant, so the second addition above has no test.
+The simulator runs the real coordinator and the real rules of the hosts over a model of Raft, which now has a set of voters for each founding. It has no learner's catching up, and its surveys are taken at one instant, so the second addition above has only a test of the rule, and none that the host reads its log again.
 
 ## Tests that changed
 

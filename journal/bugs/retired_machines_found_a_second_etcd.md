@@ -4,6 +4,6 @@ An independent test of spare machines found it. Three came back from their first
 
 **Cause.** The replicas restored the second record, and nothing told its holder to stand down.
 
-**Fix.** That record names the retired servers, so [the same rule](retired_machines_coordinator_keeps_a_spare_out.md) ends its term before it commits. The job has a few failovers meanwhile. It does not cover machines that a reshard had left without servers before they were replaced, since only etcd's record says that those have gone.
+**Fix.** That record names the retired servers, so [the same rule](retired_machines_coordinator_keeps_a_spare_out.md) ends its term before it commits. The job has a few failovers meanwhile. Machines that a reshard had left without servers [needed more](machines_without_servers_found_a_second_etcd.md).
 
 **Test.** The same story tests the rule. The simulator has one etcd, so the whole case was run only on real processes.

@@ -107,6 +107,48 @@ TEST_F(Warden, TwoHostsThatHaveLostNothingNeedNoThird) {
   EXPECT_EQ(Decide(Leaderless(2), {}).founders, (Founders{101, 2, 0}));
 }
 
+// The fourth is a spare.
+class WardenWithSpare : public testing::Test {
+ protected:
+  static std::vector<EtcdCandidate> Members() {
+    std::vector<EtcdCandidate> members(4);
+    for (size_t i = 0; i < members.size(); ++i) members[i].node.set_name(std::to_string(i));
+    members.back().spare = true;
+    return members;
+  }
+
+  EtcdWarden warden_{0, Members()};
+};
+
+TEST_F(WardenWithSpare, AFounderWhoseLogHasSinceMovedASeatOffersAgain) {
+  warden_.Offer(1, FloorAt(1));
+  const EtcdDecision founding =
+      warden_.Decide(std::vector<Answer>{{}, Restarted(2), Restarted(3), Restarted(4)}, {});
+  ASSERT_EQ(founding.action, kFound);
+  EXPECT_EQ(warden_.FloorOfFounder(founding, FloorAt(2)), FloorAt(2));
+
+  pb::CommitRecord moved = RecordOf(FloorAt(2));
+  moved.add_successions()->set_leaver("2");
+  moved.mutable_successions(0)->set_successor("3");
+  EXPECT_FALSE(warden_.FloorOfFounder(founding, {moved.SerializeAsString()}));
+  EXPECT_TRUE(warden_.ShouldOffer({}));
+}
+
+TEST_F(WardenWithSpare, ASilentSpareIsAwaitedUnlessTheHighestRecordSaysThatItIsAway) {
+  pb::SlotMap slot_map;
+  slot_map.add_releases()->set_name("3");
+  slot_map.mutable_releases(0)->set_away(true);
+  pb::CommitRecord record = RecordOf(FloorAt(2));
+  record.set_slot_map_hash(1);
+  warden_.Offer(1, {record.SerializeAsString(), slot_map.SerializeAsString()});
+  const auto decide = [this](uint64_t round, const Answer& spare) {
+    return warden_.Decide(std::vector<Answer>{{}, Restarted(2, round), Restarted(3), spare}, {});
+  };
+  EXPECT_EQ(decide(1, {}).action, kFound);
+  EXPECT_EQ(decide(3, {}).action, kWait);
+  EXPECT_EQ(decide(1, EtcdStanding()).action, kWait);  // It has yet to read its disk.
+}
+
 TEST_F(Warden, ADiskThatWentBackUnderARunningHostDoesNotVouch) {
   RunAndBeLed(57);
   warden_.OnEnded();

@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "core/protocol/timing/resharding.h"
+#include "core/protocol/wire/seal.h"
 #include "sim/story.h"
 
 namespace paceline::sim {
@@ -194,6 +195,28 @@ TEST_F(Reshard, TheOldServersStayFencedThoughEtcdAndEveryCoordinatorForget) {
   AwaitProgress(30s);
   Observe();
   EXPECT_GT(world_.counted("fence found after etcd forgot it"), 0);
+}
+
+// Of two histories, one that has only quiet rounds since they parted is given up without a word.
+TEST_F(Reshard, ItsFenceIsNoQuietRound) {
+  Start(2);
+  Quiesce();
+  std::map<RoundId, pb::Manifest> sealed;
+  job_->network().set_filter([&](const Process&, const Process&, const Message& message) {
+    if (message.envelope.has_seal()) {
+      const auto manifest = Parse<pb::Manifest>(ManifestIn(message));
+      sealed[manifest.round()] = manifest;
+    }
+    return Network::Verdict::kPass;
+  });
+  job_->Reshard(3);
+  Await("the handover", [&] { return ledger().shards() == 3; });
+  Deliver();
+  const auto manifests = std::views::values(sealed);
+  const auto fence = std::ranges::find_if(manifests, &pb::Manifest::fence);
+  ASSERT_TRUE(fence != manifests.end());
+  EXPECT_GT(sealed.at((*fence).parent()).quiet_rounds(), 0);
+  EXPECT_EQ((*fence).quiet_rounds(), 0);
 }
 
 TEST_F(Reshard, OldHostsFromABackupDoNotUndoIt) {

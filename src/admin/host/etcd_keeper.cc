@@ -210,12 +210,10 @@ void EtcdKeeper::Found(const Job& job, const EtcdDecision& decision) {
   const bool ran = process_.has_value();
   Kill();
   FollowOwnEntry(job);
-  const RecordFloor own = ran ? folder_.Read() : RecordFloor();
-  const RecordFloor floor = HighestFloor(std::array{decision.floor, own});
-  // It offers again, with what it has logged since its last offer.
-  if (SeatsOf(job.EtcdCandidates(), floor) != warden_.seats()) return warden_.OnEnded();
-  folder_.Clear(floor);
-  warden_.OnCleared(floor);
+  const auto floor = warden_.FloorOfFounder(decision, ran ? folder_.Read() : RecordFloor());
+  if (!floor) return;
+  folder_.Clear(*floor);
+  warden_.OnCleared(*floor);
   Start(job, decision, FoundingFlags(WithSeated(job, warden_.seats()), decision.founding));
 }
 

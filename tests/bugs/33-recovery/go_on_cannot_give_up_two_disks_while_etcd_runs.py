@@ -1,13 +1,14 @@
-"""Two replicas of a shard lose their disks while the third is behind, and etcd runs on. `go-on`
-neither goes on from the third disk nor refuses: it times out, and `status` says only that all three
-are "catching up" and to restore a checkpoint. An operator who obeys gives up a whole copy. With
---control all nodes are first stopped and started, and the same `go-on` works on the same disks.
+"""Two replicas of a shard lose their disks while the third is behind, and etcd runs on. `status` must
+name `go-on`, which goes on from the third disk and says what it gives up. With --two-shards nothing
+can go on, and it must say so at once. The control first stops and starts all nodes.
+
+Promise: docs/runbook.md (Going on without a machine)
 """
 
-# Open: only a recovery without etcd's record gives up disks.
-
+# Variants: --two-shards
 import json
 import subprocess
+import sys
 import time
 
 import psutil
@@ -16,6 +17,8 @@ import paceline
 
 from rig import CLI, sh
 from verdict import CONTROL, conclude, in_folder
+
+SHARDS = 2 if "--two-shards" in sys.argv else 1
 
 
 def main(folder):
@@ -37,7 +40,7 @@ def main(folder):
             for _ in range(20):
                 worker.begin().push({"t": [1]}).wait()
 
-    sh(f"{CLI} up --job {job} --shards 1")
+    sh(f"{CLI} up --job {job} --shards {SHARDS}")
     train()
     time.sleep(1)
     kill("shard0-c")
@@ -46,11 +49,16 @@ def main(folder):
     sh(f"rm -r {job}/data/shard0-[ab]")
     if CONTROL:
         cli("down")
-    cli("up", "--timeout", "15")
+    cli("up", "--timeout", "6")
     waits = json.loads(cli("status", "--json")[1])["waiting_for"]
     code, *said = cli("go-on", "--timeout", "25")
     print("status:", waits, "\ngo-on:", code, *said)
-    return code == 1
+    if SHARDS == 2:
+        return "would still wait" not in said[1] or "restore a checkpoint" not in said[1]
+    if code != 0 or "go-on" not in waits or "This gives up the versions up to" not in said[0]:
+        return True
+    train()
+    return paceline.observe(job).read({"t": None})["t"][0] != 40
 
 
 conclude(in_folder, main)

@@ -1,19 +1,14 @@
-"""One of three hosts restarts, and a second vanishes just as the first one's member of etcd starts,
-or with --sooner as that member is being added. The job goes on by itself, or else `status` names
-the lost machine and `go-on`, and it goes on after that. In the control the first is whole by then.
+"""One of three hosts restarts, and a second vanishes just as the first one's member of etcd starts.
+Two machines run, so steps must be saved again within 6 s. In the control the first is whole by then.
 
-Promise: docs/promises.md (Lost and old disks)
+Promise: docs/promises.md: the job goes on while a majority of etcd and of each shard runs
 """
 
-# Variants: --sooner
-import sys
 import time
 from pathlib import Path
 
 from rig import Rig
 from verdict import CONTROL, conclude, need, wait_until
-
-MOMENT = "joins etcd" if "--sooner" in sys.argv else "started etcd"
 
 
 def main():
@@ -26,7 +21,7 @@ def main():
     Path("s0.log").write_text("")
     rig.start("s0")
     due = time.monotonic() + 120
-    while MOMENT not in Path("s0.log").read_text():
+    while "started etcd" not in Path("s0.log").read_text():
         need(time.monotonic() < due, "the first host's return")
         time.sleep(0.002)
     if CONTROL:
@@ -34,19 +29,10 @@ def main():
     rig.cut(["s1"], rig.hosts)
     rig.off("s1")
     before = len(rig.acks(["w"]))
-
-    def goes_on():
-        return len(rig.acks(["w"])) > before + 3
-
-    def awaits_operator():
-        waiting_for = rig.status().get("waiting_for", "")
-        return "go-on" in waiting_for and rig.ip["s1"] in waiting_for
-
-    if rig.until(lambda: goes_on() or awaits_operator(), 120) and not (goes_on() or CONTROL):
-        print(rig.cli("go-on", "--without", rig.ip["s1"], "--timeout", 120))
-    is_saved = rig.until(goes_on, 120)
-    print("the job waits for:", rig.status().get("waiting_for"))
-    return not is_saved
+    if rig.until(lambda: len(rig.acks(["w"])) > before + 3, 60 if CONTROL else 6):
+        return False
+    print("no step is saved. The job waits for:", rig.status().get("waiting_for"))
+    return True
 
 
 conclude(main)

@@ -176,13 +176,15 @@ void Machines::Tend(size_t machine) {
     if (own.founding() != 0) Stop(machine);
     return;
   }
-  RecordFloor floor = HighestFloor(std::array{decision.floor, own.etcd.Floor()});
+  RecordFloor floor;
   if (decision.action == EtcdDecision::kJoin) {
     if (!TakeSeat(machine)) return;
     world_.Count("etcd member added afresh");
     floor = {cluster_.etcd().value()};
   } else {
-    if (SeatsOf(members_, floor) != warden.seats()) return Stop(machine);
+    const std::optional<RecordFloor> own_floor = warden.FloorOfFounder(decision, own.etcd.Floor());
+    if (!own_floor) return Stop(machine);
+    floor = *own_floor;
     for (size_t i = 0; i < count(); ++i) {
       if (warden.seats()[i] == EtcdSeat::kSeated) voters_[decision.founding].insert(i);
     }

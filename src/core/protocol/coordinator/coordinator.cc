@@ -164,6 +164,12 @@ void Coordinator::OnStatusRequest(Sender from, const pb::StatusRequest& request)
 
 std::optional<pb::Prospect> Coordinator::OnGoOn(const pb::GoOn& consent) {
   if (recovery_ && generation_ < consent.generation()) Resign(consent.generation() - 1);
+  // Only a recovery can tell what is left, and give the rest up.
+  const bool has_committed = sequencer_ && GenerationOf(keeper_.record().round()) == generation_;
+  if (has_committed && consent.trial() && consent.from_less() && !roster_.CutOff() &&
+      !roster_.Outage().empty()) {
+    Resign(generation_);
+  }
   // A recovery that needed only etcd to run again is over before the operator's word comes.
   if (sequencer_ && !consent.trial()) return sequencer_->OnGoOn(consent);
   if (!recovery_) return std::nullopt;

@@ -239,14 +239,16 @@ std::optional<std::string> RollCall::Lack() const {
       "a replica of shard {} that holds version {}, which was committed. {}If none is left, "
       "restore a checkpoint into a new job",
       *shard, committed().version, config_.layout != 0 && histories_.size() > 1 ? kOldServers : "");
+  // Several shards would have to go back to one version, which the others no longer hold.
+  if (histories_.size() == 1 && roster_.shards() == 1 && !config_.in_memory)
+    lack += ", or see `paceline go-on --help`";
   if (histories_.size() > 1) lack += ", or choose another history: " + DescribeHistories();
   return lack;
 }
 
 // What a job in memory has on its disks is from its last stop, and may be older than a checkpoint.
 bool RollCall::MayGiveUpFloor() const {
-  return consent_.from_less() && !config_.in_memory && chosen_ != nullptr &&
-         !unproved_shards_.empty() && HasHeardAll() && ShardWithoutCommit();
+  return consent_.from_less() && !config_.in_memory && chosen_ != nullptr && HasHeardAll() && ShardWithoutCommit();
 }
 
 bool RollCall::AllAreEmpty() const {
@@ -278,7 +280,7 @@ std::string RollCall::Object() const {
   }
   // Otherwise the holder may join in later, even by way of a peer: it can hold nothing newer.
   const bool is_certain = unproved_shards_.empty() && histories_.size() == 1;
-  return is_certain ? "" : Lack().value_or("");
+  return is_certain && !HasHeardAll() ? "" : Lack().value_or("");
 }
 
 std::string RollCall::ObjectToSilence() const {

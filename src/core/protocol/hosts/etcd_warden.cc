@@ -1,6 +1,7 @@
 #include "core/protocol/hosts/etcd_warden.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 #include <vector>
 
@@ -102,6 +103,14 @@ EtcdDecision EtcdWarden::Decide(Survey survey, Time now) {
   }
   leaderless_since_.reset();
   return DecideWithLeader(*heard, led->value().founding, now);
+}
+
+std::optional<RecordFloor> EtcdWarden::FloorOfFounder(const EtcdDecision& decision,
+                                                      RecordFloor on_disk) {
+  RecordFloor floor = HighestFloor(std::array{decision.floor, std::move(on_disk)});
+  if (SeatsOf(members_, floor) == seats_) return floor;
+  OnEnded();
+  return std::nullopt;
 }
 
 // A host that has only just started takes part in no founding without this host's offer.

@@ -52,6 +52,9 @@ class EtcdWarden {
   bool ShouldOffer(Time now) const;
   void Offer(uint64_t ticket, RecordFloor on_disk);
   EtcdDecision Decide(Survey survey, Time now);
+  // What a founder starts with, given what its disk holds now that its process has ended. None if
+  // that names other members: its etcd may have voted since it offered, so it must offer again.
+  std::optional<RecordFloor> FloorOfFounder(const EtcdDecision& decision, RecordFloor on_disk);
   // After its first offer: whether a majority could run without it, and lack the record it holds.
   bool HasNews(Survey survey) const;
 
