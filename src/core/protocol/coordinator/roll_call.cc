@@ -280,7 +280,12 @@ std::string RollCall::Object() const {
   }
   // Otherwise the holder may join in later, even by way of a peer: it can hold nothing newer.
   const bool is_certain = unproved_shards_.empty() && histories_.size() == 1;
-  return is_certain && !HasHeardAll() ? "" : Lack().value_or("");
+  const auto is_out_of_reach = [this](const std::string& name) {
+    return !roster_.CanAnswer(name) || !roster_.HearsDirectly(*roster_.FindServer(name));
+  };
+  if (is_certain && !ShardWithoutCommit()) return "";
+  const bool may_join = is_certain && std::ranges::any_of(Silent(Everybody()), is_out_of_reach);
+  return may_join ? "" : Lack().value_or("");
 }
 
 std::string RollCall::ObjectToSilence() const {
