@@ -51,7 +51,8 @@ class ReturningMachines : public Story {
       if (!IsRetired(i)) left.insert(left.begin() + world_.random().Between(0, left.size()), i);
     }
     const auto spares = left.begin() + Machines::kCount;
-    Prepare({left.begin(), spares}, {spares, spares + world_.random().Between(0, left.end() - spares)});
+    Prepare({left.begin(), spares},
+            {spares, spares + world_.random().Between(0, left.end() - spares)});
   }
 
   void FinishReshard() {

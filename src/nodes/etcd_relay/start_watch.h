@@ -11,8 +11,8 @@ namespace paceline {
 // Ends the calls of a joining member that fall silent, until that member runs.
 //
 // Before it votes, etcd puts three questions to each peer in turn, and the last needs a majority.
-// If a peer has just vanished, that is the majority which only its vote can restore. It does without
-// the answers that it cannot get. See journal/etcd-relay.md.
+// If a peer has just vanished, that is the majority which only its vote can restore. It does
+// without the answers that it cannot get. See journal/etcd-relay.md.
 class StartWatch {
  public:
   // With no patience it does nothing. It runs on that thread.

@@ -101,7 +101,10 @@ def main():
     for h in OLD:
         rig.start(h)
     verdict.wait_until(
-        lambda: verdict.CONTROL or "is part of a majority" in "".join(sh("cat s0.log").splitlines()[lines:]),
+        lambda: (
+            verdict.CONTROL
+            or "is part of a majority" in "".join(sh("cat s0.log").splitlines()[lines:])
+        ),
         "a second etcd",
     )
     time.sleep(8)

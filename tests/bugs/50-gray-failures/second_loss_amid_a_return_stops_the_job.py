@@ -1,5 +1,5 @@
 """One of three hosts restarts, and a second vanishes just as the first one's member of etcd starts.
-Two machines run, so steps must be saved again within 6 s. In the control the first is whole by then.
+Two machines run, so steps must be saved again within 6 s. In the control the first is whole then.
 
 Promise: docs/promises.md: the job goes on while a majority of etcd and of each shard runs
 """

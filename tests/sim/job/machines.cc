@@ -50,7 +50,8 @@ void Machines::SwitchOn(size_t machine) {
 void Machines::StartServers(size_t machine) {
   const CoordinatorConfig& file = machines_[machine].coordinator->config();
   for (ReplicaProcess* replica : machines_[machine].replicas) {
-    const bool is_next = file.next_layout.number() != 0 && replica->layout() == file.next_layout.number();
+    const bool is_next =
+        file.next_layout.number() != 0 && replica->layout() == file.next_layout.number();
     replica->layout() == file.layout || is_next ? replica->Start() : replica->Kill();
   }
 }

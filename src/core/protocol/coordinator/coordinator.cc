@@ -360,7 +360,9 @@ pb::Status Coordinator::Status(const pb::StatusRequest& request) const {
   status.set_version(keeper_.record().version());
   *status.mutable_successions() = keeper_.record().successions();
   for (const pb::Release& release : keeper_.record().slot_map().releases()) {
-    const auto is_it = [&](const pb::Succession& change) { return change.leaver() == release.name(); };
+    const auto is_it = [&](const pb::Succession& change) {
+      return change.leaver() == release.name();
+    };
     if (release.retired() && !request.brief() && std::ranges::none_of(status.successions(), is_it))
       status.add_retired(release.name());
   }

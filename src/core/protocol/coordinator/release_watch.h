@@ -17,8 +17,8 @@ inline bool IsVacated(const pb::Release& release) {
 pb::Release& EntryOf(const std::string& name, Releases& releases);
 
 // Keeps the slot map's list of servers that the operator has drained or given up. A recovery waits
-// for none of them that was away, so each counts as away only for as long as it is. Spare members of etcd
-// enter the list here too, and SeatPlanner keeps their entries.
+// for none of them that was away, so each counts as away only for as long as it is. Spare members
+// of etcd enter the list here too, and SeatPlanner keeps their entries.
 class ReleaseWatch {
  public:
   ReleaseWatch(const CoordinatorConfig& config, const ReplicaRoster& roster, RecordKeeper& keeper,

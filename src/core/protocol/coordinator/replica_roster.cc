@@ -455,10 +455,10 @@ std::string ReplicaRoster::Outage() const {
         slots, [this](const Slot& slot) { return Reachable(slot) && !Serving(slot); });
   };
   if (std::ranges::any_of(slots_, all_behind)) {
-    outages.emplace_back(fmt::format(
-        "if this lasts, no copy is left{}: restore a checkpoint into a new job{}",
-        shards() == 1 ? " of the last steps" : "",
-        shards() == 1 && !config_.in_memory ? ", or see `paceline go-on --help`" : ""));
+    outages.emplace_back(
+        fmt::format("if this lasts, no copy is left{}: restore a checkpoint into a new job{}",
+                    shards() == 1 ? " of the last steps" : "",
+                    shards() == 1 && !config_.in_memory ? ", or see `paceline go-on --help`" : ""));
   }
   return fmt::format("{}", fmt::join(outages, "; "));
 }

@@ -248,7 +248,8 @@ std::optional<std::string> RollCall::Lack() const {
 
 // What a job in memory has on its disks is from its last stop, and may be older than a checkpoint.
 bool RollCall::MayGiveUpFloor() const {
-  return consent_.from_less() && !config_.in_memory && chosen_ != nullptr && HasHeardAll() && ShardWithoutCommit();
+  return consent_.from_less() && !config_.in_memory && chosen_ != nullptr && HasHeardAll() &&
+         ShardWithoutCommit();
 }
 
 bool RollCall::AllAreEmpty() const {

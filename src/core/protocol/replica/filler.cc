@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/protocol/inquiry.h"
 #include "core/protocol/timing/replication.h"
 #include "core/protocol/timing/resharding.h"
 #include "core/protocol/wire/capacity.h"
@@ -56,6 +57,10 @@ void Filler::OnFill(Peer from, const pb::Fill& fill, bool is_in_use) {
     failure_ = fits || copy.round() == ledger_.round() ? pb::Filled::NONE : pb::Filled::LOST;
     Tick();
   }
+  // A copy fills its sources' links at a stroke, before the coordinator could know to inquire.
+  pb::Peers senders;
+  for (const ImageDownload& download : downloads_) senders.add_peers(download.source());
+  AnswerInquiry(host_, coordinator_, senders);
   Report();
 }
 

@@ -8,8 +8,9 @@
 
 namespace paceline {
 
-// A neighbour may hear of a new coordinator before its aggregator does. What it asks then cannot yet
-// be told from a request of another history. If it were dropped, the host's group would break up.
+// A neighbour may hear of a new coordinator before its aggregator does. What it asks then cannot
+// yet be told from a request of another history. If it were dropped, the host's group would break
+// up.
 class EarlyRequests {
  public:
   struct Request {
