@@ -231,11 +231,14 @@ pb::ReplicaBeat Replica::Report() const {
   totals.set_rows(served.rows);
   totals.set_evicted_rows(served.evicted_rows);
   totals.set_table_bytes(served.bytes);
+  totals.set_record_bytes(served.record_bytes);
   totals.set_staged_bytes(staging_area_.staged_bytes());
   totals.set_pushed_bytes(staging_area_.pushed_bytes());
   totals.set_logged_bytes(archive_.logged_bytes());
   totals.set_disk_seconds(ToSeconds(archive_.busy_time()));
   totals.set_link_seconds(ToSeconds(link_time_));
+  totals.set_stalled_seconds(ToSeconds(host_.TimeStalled()));
+  totals.set_certificates_end(host_.CertificatesEnd());
   totals.set_reads(served_.reads());
   return beat;
 }
