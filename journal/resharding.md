@@ -40,10 +40,23 @@ So goodput misses the goal there. 2 GB has not been timed.
 - A new server could ask for a copy just before its source had applied that version. It asked again only after 250 ms, which made up half of a pause of 0.5 to 0.6 s. The source now keeps the request.
 - Two commands at once deleted each other's folders. The second is now refused.
 
+## At full size
+
+On 115 machines a reshard all but stopped the job for 21 s. The last copy took 9 s, since nearly every row had changed. The rest was [the steps that it had held](bugs/kept_steps_go_alone_in_float32.md).
+The copies could also [cause false failovers](bugs/reshard_copies_cause_false_failovers.md), and we expected pacing to end those. In the simulator one shard goes to eight, on links of 20 kB/s:
+
+| a new server rests, for each second of fetching | first copy, s | steps a second meanwhile, of 35.4 |
+|---|---|---|
+| Not at all | 7.0 | 27.4 |
+| **1 s** | 12.4 | 31.3 |
+| 3 s | 18.8 | 32.9 |
+
+We first rested in proportion to the new servers that share a source. That counts the sharing twice, since it has slowed the fetching already: a copy to four shards took 13 s and not 3. A longer copy also makes the last one larger.
+Pacing did not end the failovers, which came in the last copy. That must not be paced, since the job waits for it.
+
 ## Limits
 
 Dense tables and admission's counts go whole in each copy, and so in the pause. If the changes do not fit in memory, the last copy is whole, and the job waits for it.
-Nothing paces the copies: on simulated links that were full already, they have made workers take a primary for unreachable.
 A client cuts its kept steps under its own lock.
 
-The simulator draws reshards from seed 3,000,000,000 on. No test notices if a fence does not count as a change of the job (`ChangesJob`). The simulator has no followers, and reads no snapshot across a move: `tests/python/test_reshard.py` does.
+The simulator draws reshards from seed 3,000,000,000 on. The simulator has no followers, and reads no snapshot across a move: `tests/python/test_reshard.py` does.

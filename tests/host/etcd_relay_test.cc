@@ -20,10 +20,12 @@ std::string RequestFor(const std::string& peer) {
 }
 
 struct Member {
-  explicit Member(const std::string& host, std::set<std::string> peers = {})
+  explicit Member(const std::string& host, std::set<std::string> peers = {},
+                  Duration start_patience = 0s)
       : ip(asio::ip::make_address(host)),
         address(ToString({host, kPeerPort})),
-        relay({{host, kPeerPort}, {host, kProxyPort}, {host, kMemberPort}}, std::move(peers)) {}
+        relay({{host, kPeerPort}, {host, kProxyPort}, {host, kMemberPort}}, std::move(peers),
+              start_patience) {}
 
   Line Ask(const std::string& request) const {
     Line line = Line::To({ip, kProxyPort});
@@ -163,6 +165,15 @@ TEST_F(Relayed, ARequestMayComeInPiecesButNotWithoutEnd) {
 TEST_F(Relayed, MoreCallsAreTakenThanAListenerAllowsStrangers) {
   const size_t calls = std::max<size_t>(Listener::MostStrangers() + 76, 1100);
   for (size_t i = 0; i < calls; ++i) ASSERT_TRUE(Call(*first_, *second_).Works());
+}
+
+TEST_F(Relayed, AJoiningMembersSilentCallsEndUntilItHasTwoToOnePeer) {
+  const Member joining("127.0.0.4", {second_->address}, 2s);
+  Call(joining, *second_).ExpectBothEndsToEnd();
+  const Call one(joining, *second_);
+  const Call other(joining, *second_);
+  std::this_thread::sleep_for(3s);
+  EXPECT_TRUE(one.Works() && other.Works());
 }
 
 TEST_F(Relayed, ATakenAddressIsRefused) {

@@ -7,6 +7,7 @@
 #include "admin/standing/standing_exchange.h"
 #include "admin/status/maintenance.h"
 #include "admin/status/status_wait.h"
+#include "core/base/host_name.h"
 #include "runtime/config/founding.h"
 
 namespace paceline {
@@ -59,6 +60,13 @@ Names NodesToGiveUp(const Job& job, const Report& report, const std::vector<std:
       throw InvalidArgument(NotAwaited(place));
   }
   Names names = SelectNodes(report, places);
+  // The job waits for those of a prepared reshard too, and the report may not show them yet.
+  for (const ServerSpec& server : job.next_servers) {
+    const auto is_there = [&](const std::string& place) {
+      return place == server.zone || place == HostOf(server.address);
+    };
+    if (std::ranges::any_of(places, is_there)) names.insert(server.name);
+  }
   int etcd_lead = 0;
   for (const NodeReport& node : report.nodes) {
     if (node.IsSeatedInEtcd())

@@ -1,5 +1,5 @@
-"""Two replicas of a shard lose their disks while the third is behind, and etcd runs on. `status` must
-name `go-on`, which goes on from the third disk and says what it gives up. With --two-shards nothing
+"""Two replicas of a shard lose their disks while the third is behind, and etcd runs on. `status`
+must name `go-on`, which goes on from the third and says what it gives up. With --two-shards nothing
 can go on, and it must say so at once. The control first stops and starts all nodes.
 
 Promise: docs/runbook.md (Going on without a machine)

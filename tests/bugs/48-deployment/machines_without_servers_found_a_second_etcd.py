@@ -1,5 +1,5 @@
-"""A reshard leaves the job's first three machines with only coordinators and etcd. They are lost and
-replaced in turn, and then all come back from their first image, which knows of no spare. They found
+"""A reshard leaves the job's first three machines with only coordinators and etcd. They are lost
+and replaced in turn, and all come back from their first image, which knows of no spare. They found
 an etcd of their own, but must not fight for the job. The control gives them the present job file.
 
 Promise: docs/deploy.md (Spare machines)

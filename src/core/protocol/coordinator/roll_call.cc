@@ -76,7 +76,14 @@ void RollCall::Judge(bool with_floor) {
     if (!objection_.empty()) return;
   }
   if (histories_.size() > 1) {
-    for (History& history : histories_) history.runs = UnprovedShards(history).empty();
+    // The servers of an earlier layout are not asked. If its record has left a history, the job has
+    // last run on those, however long this one's witnesses have been up.
+    const bool ran_elsewhere =
+        RecordCopy() != nullptr && record_.slot_map().layout().number() < config_.layout;
+    for (History& history : histories_) {
+      history.runs =
+          UnprovedShards(history).empty() && (!ran_elsewhere || history.Has(*RecordCopy()));
+    }
   }
   chosen_ = ChooseHistory(histories_, consent_.history());
   if (chosen_ != nullptr) unproved_shards_ = UnprovedShards(*chosen_);
