@@ -1,6 +1,7 @@
 #include "core/protocol/hosts/etcd_warden.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 #include <vector>
 
@@ -66,11 +67,11 @@ std::vector<std::optional<EtcdStanding>> EtcdWarden::WithOwn(Survey survey) cons
 // None if the job files differ.
 std::optional<EtcdWarden::Hearing> EtcdWarden::Hear(Survey survey) const {
   Hearing heard;
-  std::vector<RecordFloor> floors;
+  heard.highest = HighestFloorIn(survey);
   for (size_t i = 0; i < survey.size(); ++i) {
     EtcdStanding one = survey[i].value_or(EtcdStanding{.roster = own_.roster});
-    floors.push_back(one.floor);
-    if (seats_[i] == EtcdSeat::kSpare && (one.ticket == 0 || one.roster != own_.roster))
+    if (seats_[i] == EtcdSeat::kSpare && (one.ticket == 0 || one.roster != own_.roster) &&
+        (survey[i] || !IsAway(members_[i].node.name(), heard.highest)))
       heard.spares_have_offered = false;
     if (seats_[i] != EtcdSeat::kSeated) continue;
     // With an outdated job file, it would evict the member that has replaced another.
@@ -80,7 +81,6 @@ std::optional<EtcdWarden::Hearing> EtcdWarden::Hear(Survey survey) const {
     if (i == member_) heard.own = heard.seated.size();
     heard.seated.push_back(std::move(one));
   }
-  heard.highest = HighestFloor(floors);
   return heard;
 }
 
@@ -103,6 +103,14 @@ EtcdDecision EtcdWarden::Decide(Survey survey, Time now) {
   }
   leaderless_since_.reset();
   return DecideWithLeader(*heard, led->value().founding, now);
+}
+
+std::optional<RecordFloor> EtcdWarden::FloorOfFounder(const EtcdDecision& decision,
+                                                      RecordFloor on_disk) {
+  RecordFloor floor = HighestFloor(std::array{decision.floor, std::move(on_disk)});
+  if (SeatsOf(members_, floor) == seats_) return floor;
+  OnEnded();
+  return std::nullopt;
 }
 
 // A host that has only just started takes part in no founding without this host's offer.
