@@ -87,6 +87,16 @@ def test_a_size_with_no_rank_counts_only_once_the_job_has_had_a_second_worker(up
         assert move_of(last) == 0.125
 
 
+def test_a_rank_that_has_only_read_is_a_second_worker(up, monkeypatch):
+    cluster = up(mode="async", patient=True)
+    cluster.run("set", "start_timeout=5")
+    monkeypatch.setenv("WORLD_SIZE", "2")
+    with paceline.connect(cluster.job) as first:
+        first.begin().push().wait()
+        with paceline.connect(cluster.job) as second:
+            assert [move_of(second), move_of(first)] == [0.5, 0.5]
+
+
 def test_a_size_with_no_rank_changes_nothing_in_a_job_that_is_in_lockstep(up, monkeypatch):
     monkeypatch.setenv("WORLD_SIZE", "8")
     with paceline.connect(up(mode="lockstep").job) as lone:

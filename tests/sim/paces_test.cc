@@ -70,7 +70,7 @@ class UnlikePaces : public WorkerStory, public testing::WithParamInterface<int> 
         return Freeze(victim, lockstep ? 8s : 800ms);
       case 1:
         return victim.StallFor(lockstep || !plan_.habits.catches_up
-                                   ? 7s
+                                   ? 5s
                                    : std::max<Duration>(victim.habits().step_time, 700ms));
       case 2:
         return Restart(job_->ActiveCoordinator(), 3s);

@@ -72,6 +72,12 @@ bool CouldBeTrained(double fall, std::span<const PushedStep* const> steps, size_
   return fall >= -slack && fall <= most + slack;
 }
 
+// A preview stores its own update in 16 bits too.
+double SlackOf(const ReferenceModel& model, size_t cell, float value) {
+  const double packing = model.IsPacked(kWeights) ? kOneRounding * std::abs(value) : 0;
+  return kRounding + packing + model.Slack(kWeights, cell);
+}
+
 bool IsBuiltOn(const History& history, Version version, const Rows& values, ShardIndex shard,
                std::span<const PushedStep* const> owed) {
   const ReferenceModel& model = history.at(version).model;
@@ -93,10 +99,7 @@ bool IsBuiltOn(const History& history, Version version, const Rows& values, Shar
       const double rise = cells[cell] - model.Value(table, cell);
       if (table == kWeights) {
         if (!hinted.empty()) return false;  // Those steps may have left this row cold.
-        // The preview stores its own update in 16 bits too.
-        const double packing = model.IsPacked(table) ? kOneRounding * std::abs(cells[cell]) : 0;
-        if (!CouldBeTrained(-rise, unsaved, cell, kRounding + packing + model.Slack(table, cell)))
-          return false;
+        if (!CouldBeTrained(-rise, unsaved, cell, SlackOf(model, cell, cells[cell]))) return false;
         continue;
       }
       wanted.push_back(rise);

@@ -29,13 +29,9 @@ uint32_t MostAtOnce(const std::vector<const Client*>& clients) {
   return static_cast<uint32_t>(most);
 }
 
+// A worker that has only read so far may be a rank that evaluates first.
 bool HasHadFleet(const Ledger& ledger) {
-  int trainers = 0;
-  for (const auto members : {ledger.live(), ledger.parked()}) {
-    for (const Ledger::Member member : members) {
-      if (!ledger.record(member).part().only_watches() && ++trainers > 1) return true;
-    }
-  }
+  if (ledger.live().size() + ledger.parked().size() > 1) return true;
   return std::ranges::any_of(ledger.state().fleet().spans(),
                              [](const auto& span) { return span.workers() > 1; });
 }
