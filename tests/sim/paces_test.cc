@@ -61,13 +61,13 @@ class UnlikePaces : public WorkerStory, public testing::WithParamInterface<int> 
     process.Start();
   }
 
-  // Each stays within what the manual's table grants.
+  // Each stays within what the table grants, together with the step that it lengthens.
   void Trouble() {
     const bool lockstep = plan_.bound == kLockstep;
     Worker& victim = AnyWorker();
     switch (random_.Between(0, 5)) {
       case 0:
-        return Freeze(victim, lockstep ? 8s : 800ms);
+        return Freeze(victim, lockstep ? 5s : 800ms);
       case 1:
         return victim.StallFor(lockstep || !plan_.habits.catches_up
                                    ? 5s
