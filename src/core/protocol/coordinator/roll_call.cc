@@ -76,7 +76,14 @@ void RollCall::Judge(bool with_floor) {
     if (!objection_.empty()) return;
   }
   if (histories_.size() > 1) {
-    for (History& history : histories_) history.runs = UnprovedShards(history).empty();
+    // The servers of an earlier layout are not asked. If its record has left a history, the job has
+    // last run on those, however long this one's witnesses have been up.
+    const bool ran_elsewhere =
+        RecordCopy() != nullptr && record_.slot_map().layout().number() < config_.layout;
+    for (History& history : histories_) {
+      history.runs =
+          UnprovedShards(history).empty() && (!ran_elsewhere || history.Has(*RecordCopy()));
+    }
   }
   chosen_ = ChooseHistory(histories_, consent_.history());
   if (chosen_ != nullptr) unproved_shards_ = UnprovedShards(*chosen_);
@@ -239,14 +246,17 @@ std::optional<std::string> RollCall::Lack() const {
       "a replica of shard {} that holds version {}, which was committed. {}If none is left, "
       "restore a checkpoint into a new job",
       *shard, committed().version, config_.layout != 0 && histories_.size() > 1 ? kOldServers : "");
+  // Several shards would have to go back to one version, which the others no longer hold.
+  if (histories_.size() == 1 && roster_.shards() == 1 && !config_.in_memory)
+    lack += ", or see `paceline go-on --help`";
   if (histories_.size() > 1) lack += ", or choose another history: " + DescribeHistories();
   return lack;
 }
 
 // What a job in memory has on its disks is from its last stop, and may be older than a checkpoint.
 bool RollCall::MayGiveUpFloor() const {
-  return consent_.from_less() && !config_.in_memory && chosen_ != nullptr &&
-         !unproved_shards_.empty() && HasHeardAll() && ShardWithoutCommit();
+  return consent_.from_less() && !config_.in_memory && chosen_ != nullptr && HasHeardAll() &&
+         ShardWithoutCommit();
 }
 
 bool RollCall::AllAreEmpty() const {
@@ -278,7 +288,12 @@ std::string RollCall::Object() const {
   }
   // Otherwise the holder may join in later, even by way of a peer: it can hold nothing newer.
   const bool is_certain = unproved_shards_.empty() && histories_.size() == 1;
-  return is_certain ? "" : Lack().value_or("");
+  const auto is_out_of_reach = [this](const std::string& name) {
+    return !roster_.CanAnswer(name) || !roster_.HearsDirectly(*roster_.FindServer(name));
+  };
+  if (is_certain && !ShardWithoutCommit()) return "";
+  const bool may_join = is_certain && std::ranges::any_of(Silent(Everybody()), is_out_of_reach);
+  return may_join ? "" : Lack().value_or("");
 }
 
 std::string RollCall::ObjectToSilence() const {
