@@ -14,7 +14,7 @@ A stop or `prefetch=` leaves a loop with one batch drawn. If the next loop has a
 | Give the batch to the new loop | It has been through the old generator, whose work may differ |
 | **Refuse if both refer to the same iterator or queue** | It refuses only what is shared |
 
-The search follows variables, named globals and one level of attributes, once for each loop. It passes over files that are only written, and a loader's persistent
+The search follows variables, named globals and the attributes that their code names, once for each loop. It passes over files that are only written, and a loader's persistent
 iterator, which begins again. An object that keeps its position in a plain number cannot be told from a data set, and is not found.
 
 ## Whose entry of `state` it is
@@ -29,7 +29,7 @@ Ranks that each keep an entry of their own change different entries too, and ran
 | Refuse an entry that rank 0 has never changed | The same, at the first `bad` that rank 0 does not share |
 | **Refuse it in the first epoch, and log it later** | Entries of a rank's own show at once, and a first score is the best on every rank |
 
-Members of a small dict or list count as entries. A flag that only rank 1 raises, in a later epoch, looks exactly like `bad`, so nothing can refuse the one and not the other.
+The first epoch is that of a script's first `epochs()`, since a second phase may go on with the same `best`. Members of a small dict or list count as entries. A flag that only rank 1 raises, in a later epoch, looks exactly like `bad`, so nothing can refuse the one and not the other.
 
 ## A function of a scheduler
 

@@ -5,6 +5,6 @@ It was on record as a known issue. The next epoch over those batches had only th
 **Cause:** an error that still existed as the loop was let go was taken to have left it.
 
 **Fix:** the instruction at which the script lets go shows a `break`. That may be meant as a retry or as an epoch's end, so the next loop over those batches is refused.
-A generator between the `for` and `steps()` hides the instruction, and such a loop goes on as before.
+An iterator that the script keeps in a variable shows no `break`, and goes on as before.
 
 **Test:** `tests/python/adapter/test_loop_interruptions.py`.

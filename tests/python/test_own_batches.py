@@ -423,3 +423,14 @@ def test_what_makes_no_array_or_loop_is_a_bad_argument(worker):
     for cause, call in calls.items():
         with pytest.raises(paceline.InvalidArgument, match=cause):
             call()
+
+
+def test_a_queue_that_a_generator_does_not_use_is_none_of_its_streams(worker):
+    class Trainer(Record):
+        def batches(self):
+            yield from self.keys
+
+    trainer = Trainer(range(6))
+    trainer.losses = collections.deque()
+    leave_early(worker, trainer.batches(), "break")
+    assert skip_all(worker.steps(trainer.batches())) == list(range(6))

@@ -123,7 +123,7 @@ def test_a_timeout_that_the_body_has_handled_makes_no_retry(worker, outage, keep
     assert rows_of(model) == [2, 2] + [0] * (ROWS - 2)
 
 
-@pytest.mark.parametrize("wrapper", [iter, enumerate])
+@pytest.mark.parametrize("wrapper", [iter, enumerate, lambda loop: (it for it in loop)])
 @pytest.mark.parametrize("leaves_by", ["break", "raise"])
 def test_a_break_with_a_timeout_in_hand_is_not_taken_for_a_retry(
     worker, outage, leaves_by, wrapper

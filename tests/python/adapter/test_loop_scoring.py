@@ -171,3 +171,14 @@ def test_a_loop_that_only_scores_in_training_mode_is_refused_at_its_end(worker, 
     refusal = pytest.raises(paceline.InvalidArgument, match=r"all batches.*over the loader itself")
     with refusal if trains is None else nullcontext():
         script()
+
+
+def test_a_loop_that_has_nothing_left_to_learn_is_not_taken_for_scoring(worker):
+    model, optimizer = wrap(worker)
+    for epoch in optimizer.epochs("run", 2):
+        for batch in optimizer.steps(items(f"epoch {epoch}")):
+            loss = model(batch)
+            if not epoch:
+                loss.backward()
+            optimizer.skip() if epoch else optimizer.step()
+    assert in_job(worker.job) == [1] * 12

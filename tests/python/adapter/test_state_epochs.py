@@ -177,9 +177,12 @@ def test_an_entry_that_only_another_rank_changes_is_refused(job, decided_by, ent
     on_ranks(job, script)
 
 
-def test_ranks_that_judge_their_own_shards_get_rank_0s_state_and_are_told(job, caplog):
+@pytest.mark.parametrize("phases", [[2], [1, 1]])
+def test_ranks_that_judge_their_own_shards_get_rank_0s_state_and_are_told(job, caplog, phases):
     def script(model, optimizer, rank):
-        for epoch in optimizer.epochs("run", 2, state := {"best": 9, "bad": 0}):
+        state = {"best": 9, "bad": 0}
+        turns = (it for at, n in enumerate(phases) for it in optimizer.epochs(f"{at}", n, state))
+        for epoch, _ in enumerate(turns):
             together.wait(120)
             loss = [[2, 3], [3, 1]][rank][epoch]
             state.update({"best": loss} if loss < state["best"] else {"bad": state["bad"] + 1})
@@ -409,7 +412,7 @@ def test_epochs_that_were_left_are_over_once_the_script_has_gone_on(job, leaves_
                 train(model, optimizer, items("fine tuning"))
             assert rows_of(model)[0] == {"scores": 2, "edits": 1}.get(then, 3)
         assert state == {"seen": [1, 2]}
-    assert given == [0, 1] + [1] * ((leaves_by, then) == ("stop_job and break", "scores"))
+    assert given == [0, 1]
 
 
 @pytest.mark.parametrize("then", ["reads", "trains", "exports", "closes"])

@@ -1,7 +1,7 @@
 """A `break` and an error look alike, so neither ends epochs()."""
 
 import threading
-from contextlib import closing, suppress
+from contextlib import suppress
 
 import pytest
 import torch
@@ -166,15 +166,17 @@ def test_a_rank_0_that_had_ended_before_is_awaited_by_a_rank_of_a_new_launch(
 
 
 @pytest.mark.parametrize("breaks", [{0}, {1}, {0, 1}])
-def test_a_stop_before_a_break_is_committed_as_the_script_ends(job, breaks):
+@pytest.mark.parametrize("wrapper", [iter, lambda epochs: (it for it in epochs)])
+def test_a_stop_before_a_break_is_committed_at_the_break(job, breaks, wrapper):
     def script(model, optimizer, rank):
-        for epoch in optimizer.epochs("run", 3, state := {"verdicts": 0}):
+        for epoch in wrapper(optimizer.epochs("run", 3, state := {"verdicts": 0})):
             together.wait(120)
             train(model, optimizer, items(f"epoch {epoch}"))
             state["verdicts"] += 1
             if rank in breaks:
                 optimizer.stop_job()
                 break
+        together.wait(120)
         return state, rows_of(model)
 
     together = threading.Barrier(2)
@@ -184,12 +186,13 @@ def test_a_stop_before_a_break_is_committed_as_the_script_ends(job, breaks):
         train(*made, items("tuesday"))
 
 
-def test_a_verdict_that_fails_after_its_stop_runs_again(job):
+@pytest.mark.parametrize("wrapper", [iter, lambda epochs: (it for it in epochs)])
+def test_a_verdict_that_fails_after_its_stop_runs_again(job, wrapper):
     seen = []
     for _ in range(2):
-        with suppress(Crash), closing(paceline.connect(job)) as worker:
+        with paceline.connect(job) as worker, suppress(Crash):
             _, optimizer = wrap(worker)
-            for epoch in optimizer.epochs("run", 3):
+            for epoch in wrapper(optimizer.epochs("run", 3)):
                 seen.append(epoch)
                 optimizer.stop_job()
                 raise Crash

@@ -1,14 +1,13 @@
 """What Optimizer.steps gives."""
 
-import dis
 import os
 import sys
 from collections.abc import Callable, Iterator
-from types import FrameType
 from typing import Any
 
 from paceline.torch.loop.loop import Loop
 from paceline.torch.loop.plan import Plan
+from paceline.torch.state.breaks import is_at_break
 from paceline.torch.tables.intercept import uncompiled
 
 Begin = Callable[[Plan, bool], Loop]
@@ -74,12 +73,4 @@ class _Run(Iterator[Any]):
     def __del__(self, finalizing: Callable[[], bool] = sys.is_finalizing) -> None:
         loop = self._loop
         if loop and loop.holder == id(self) and not finalizing() and self._process == os.getpid():
-            loop.suspend(
-                _is_at_break(sys._getframe().f_back)
-            ) if loop.is_interrupted else loop.close()
-
-
-def _is_at_break(frame: FrameType | None) -> bool:
-    """A `for` drops its iterator with one of these, and an error where it was raised."""
-    step = frame and dis.opname[frame.f_code.co_code[frame.f_lasti]]
-    return step in ("POP_TOP", "POP_ITER")
+            loop.suspend(is_at_break()) if loop.is_interrupted else loop.close()

@@ -113,7 +113,8 @@ class EpochDriver:
         self.staged.require_no_other_change()
         entries = epochs.state.saved()
         end: Any = "stop" if epochs.is_stopped else "break" if is_break else ""
-        first_changes = [] if epochs.epoch else epochs.state.changes(entries)
+        is_later = epochs.epoch or any(it.startswith("epochs ") for it in self._trail.used)
+        first_changes = [] if is_later else epochs.state.changes(entries)
         acts = Acts(epochs.state.has_changed(entries), self.staged.names, end, first_changes)
         return Verdict(acts, entries, self.staged.changes)
 
@@ -149,14 +150,17 @@ class EpochDriver:
         may_return = not callable(end) or (self._trail.can_restart and not epochs.is_stopped)
         self._trail.left = Left(epochs.name, end, used, may_return)
         self._left = epochs if is_in_script else None
-        self.worker._before_leaving = self._commit_stop if epochs.is_stopped else None
 
-    def _commit_stop(self, timeout: float | None) -> None:
-        """The script ends well after stop_job() and `break`."""
-        if (left := self._trail.left) is not None and callable(left.end):
-            with self._records.within(timeout):
+    def after_break(self) -> None:
+        """A verdict that has called stop_job() is whole, and the others wait for it."""
+        left, epochs = self._trail.left, self._left
+        is_ours = not self.worker._handle.inherited
+        if left and callable(left.end) and epochs and epochs.is_stopped and is_ours:
+            try:
                 left.end()
-            self._trail.left = None
+                self._trail.left = None
+            except Error as error:  # Nothing can be raised here, so the next loop tries again.
+                logging.getLogger("paceline").error("stop_job() is not saved yet: %s", error)
 
     def settle(self, is_leaving: bool, timeout: float | None) -> None:
         """A rank that ends well, and not amid an error, will not come back to its epochs."""
@@ -167,11 +171,12 @@ class EpochDriver:
             self._left = None
 
     def _end_early(self, epochs: Epochs, terms: Terms, verdict: Verdict) -> None:
-        self._order.rollbacks.follow()
-        if not epochs.is_ended:
-            epochs.commit(verdict)
-            epochs.load(verdict.acts, keeps_state=True)
-        self._come_through(epochs, terms)
+        with self._records.within(terms.timeout):
+            self._order.rollbacks.follow()
+            if not epochs.is_ended:
+                epochs.commit(verdict)
+                epochs.load(verdict.acts, keeps_state=True)
+            self._come_through(epochs, terms)
 
     def _come_through(self, epochs: Epochs, terms: Terms) -> None:
         self._note_finished(epochs)

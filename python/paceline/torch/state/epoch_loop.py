@@ -1,10 +1,13 @@
 """The arguments of epochs(), and the iterator that it gives."""
 
+import sys
 from collections.abc import Callable, Generator, Iterator
+from inspect import GEN_SUSPENDED, getgeneratorstate
 from typing import NamedTuple, TypeVar
 
 from paceline import _convert
 from paceline._errors import InvalidArgument, Unavailable
+from paceline.torch.state.breaks import is_at_break
 
 Result = TypeVar("Result")
 Turns = Generator[int | Unavailable, None, None]
@@ -54,8 +57,8 @@ def patiently(wait: Callable[[], Result]) -> Generator[Unavailable, None, Result
 
 
 class EpochLoop(Iterator[int]):
-    def __init__(self, turns: Turns) -> None:
-        self._turns = turns
+    def __init__(self, turns: Turns, after_break: Callable[[], None]) -> None:
+        self._turns, self._after_break = turns, after_break
 
     def __next__(self) -> int:
         turn = next(self._turns)
@@ -66,3 +69,8 @@ class EpochLoop(Iterator[int]):
     def close(self) -> None:
         """As a `break`, for a loop that is kept in a variable."""
         self._turns.close()
+
+    def __del__(self, finalizing: Callable[[], bool] = sys.is_finalizing) -> None:
+        if not finalizing() and getgeneratorstate(self._turns) == GEN_SUSPENDED and is_at_break():
+            self.close()
+            self._after_break()
