@@ -52,7 +52,7 @@ The copies could also [cause false failovers](bugs/reshard_copies_cause_false_fa
 | 3 s | 18.8 | 32.9 |
 
 We first rested in proportion to the new servers that share a source. That counts the sharing twice, since it has slowed the fetching already: a copy to four shards took 13 s and not 3. A longer copy also makes the last one larger.
-Pacing did not end the failovers, which came in the last copy. That must not be paced, since the job waits for it.
+Pacing did not end the failovers. Some come in the last copy, which must not be paced, since the job waits for it.
 
 ## Limits
 

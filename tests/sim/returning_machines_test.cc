@@ -1,5 +1,5 @@
 // Machines that return with any job file and any disk that they once had, across reshards and
-// retirements. `--gtest_repeat` with `--gtest_shuffle` makes a search of it.
+// retirements. Each `--gtest_random_seed` gives another run.
 #include "core/protocol/coordinator/lost_machines.h"
 #include "sim/job/machines.h"
 #include "sim/story.h"

@@ -225,7 +225,10 @@ pb::Prospect Recovery::ProspectOf(const pb::GoOn& consent) const {
   prospect.set_waiting_for(Obstacle(roll_call, consent));
   if (prospect.waiting_for().empty()) prospect.set_waiting_for(roll_call.Lack().value_or(""));
   if (!prospect.waiting_for().empty()) {
-    prospect.set_hopeless(roll_call.HasHeardAll() && roster_.HasMetAll());
+    // A reshard's new servers cannot be asked, and call only now and then.
+    const bool may_yet_call =
+        !silent_next_.empty() && host_.Now() - started_ < 2 * timing::kLongestStall;
+    prospect.set_hopeless(roll_call.HasHeardAll() && roster_.HasMetAll() && !may_yet_call);
     return prospect;
   }
   const Tip& committed = roll_call.committed();
