@@ -35,4 +35,5 @@ The first epoch is that of a script's first `epochs()`, since a second phase may
 
 Launches compare its values, so it must be called, and that must not spoil one with a memory. To prove from its code and closure that it only reads
 took twice the lines, and had to guess at each attribute. So it runs in a thread with a profile hook, which stops it before any Python code that stores,
-any built-in that is not arithmetic, and any call into Paceline. NumPy's random numbers raise no event, so a function that gives two results is left out too.
+any built-in that is not arithmetic, and any call into Paceline. An independent test found what raises no event: taking a lock, `+=` on a list, and NumPy's draws. Those are
+looked for in the code, and a function that gives two results is left out too.

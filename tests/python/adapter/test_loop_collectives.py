@@ -1,5 +1,6 @@
 """A collective in a loop is refused once the ranks' loops may differ."""
 
+import itertools
 import multiprocessing
 import os
 from contextlib import nullcontext, suppress
@@ -51,11 +52,11 @@ def resuming_rank(job, rank):
 
 
 def self_resuming_rank(job, rank):
-    def launch(ending, logs=True):
+    def launch(ending, logs=True, wrapper=list):
         dist.barrier()
         with suppress(Crash), paceline.connect(job) as worker:
             model, optimizer = wrap(worker, rank=rank, workers=2)
-            batches = optimizer.steps(share_of(rank), resumes_itself=True)
+            batches = optimizer.steps(wrapper(share_of(rank)), resumes_itself=True)
             train(model, optimizer, batches if ending == "whole" else islice(batches, 1), logs)
             optimizer.ticket.wait()
             if ending == "crash":
@@ -65,6 +66,7 @@ def self_resuming_rank(job, rank):
         launch(ending)
     with pytest.raises(ValueError, match=r"earlier launch.* Reduce after the loop"):
         launch("whole")
+    launch("break", wrapper=itertools.cycle)
     launch("whole", logs=False)
     launch("whole")
 

@@ -476,3 +476,22 @@ def test_a_change_that_would_miss_an_earlier_batch_is_refused(
     with pytest.raises(paceline.InvalidArgument, match=r"changed or cleared.*pre_hook"):
         script()
     assert_job_has(worker.job, Model(norm=False))
+
+
+@pytest.mark.parametrize("habit", ["clamp", "repair", "first try"])
+def test_a_habit_of_every_part_may_show_only_in_the_middle_one(worker, habit):
+    model = nn.ParameterList([torch.zeros(1), torch.zeros(1)])
+    optimizer = pt.Optimizer(sgd(model, 1), model, worker, own_gradients=True)
+    sizes = [1, {"clamp": 9, "repair": torch.nan, "first try": 0}[habit], 1]
+    for parts in optimizer.steps(sizes, micro_batches=3, trim=False):
+        for size in parts:
+            if habit == "first try":
+                (model[0] + model[1]).sum().backward()
+                model.zero_grad()
+            optimizer.backward((model[0] * size + model[1] if size else model[1]).sum(), 1)
+            if habit == "clamp":
+                model[0].grad = model[0].grad.clamp(-4, 4)
+            if habit == "repair" and not model[0].grad.isfinite().all():
+                model[0].grad.nan_to_num_()
+        optimizer.step()
+    assert model[0].item() == pytest.approx(-2 if habit == "clamp" else -2 / 3)

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import threading
 import time
 from argparse import Namespace
 from functools import partial
@@ -301,3 +302,20 @@ def test_a_launch_with_a_new_scheduler_for_each_of_two_days_goes_on_as_others_ha
                 model, optimizer = wrap(worker, run="january")
                 seen += positions(model, optimizer, steady(optimizer), items(name, 4))
     assert seen == list(range(15))
+
+
+def test_a_function_that_locks_appends_or_draws_is_left_alone(job):
+    def locking(_):
+        with lock:
+            return 1
+
+    def appending(position, kept):
+        kept += [position]
+        return 1
+
+    lock, kept, random = threading.Lock(), [], np.random.default_rng(0)
+    formulas = locking, partial(appending, kept=kept), lambda it: 1 if it < 9 else random.random()
+    for at, formula in enumerate(formulas):
+        assert days(job, str(at), partial(LambdaLR, lr_lambda=formula), run=str(at)) == [0, 1, 2]
+    assert max(kept) == 3
+    assert random.random() == np.random.default_rng(0).random()

@@ -10,12 +10,16 @@ from functools import lru_cache
 from types import CodeType, FrameType
 from typing import Any
 
+import numpy as np
+
 from paceline.torch.loop.schedulers import family_of
 
 _SAMPLES = sorted({int(2 ** (it / 4)) - 1 for it in range(81)})  # Positions, up to a million.
 _PURE_MODULES = "math", "_bisect", "_operator", "numpy"
 _PURE = {"min", "max", "abs", "round", "pow", "divmod", "len", "sum", "all", "any", "sorted"}
 _PURE |= {"isinstance", "issubclass", "getattr", "hasattr", "dict.get", "dict.items", "list.index"}
+_STORES = "STORE", "DELETE", "IMPORT", "SETUP_WITH", "BEFORE_WITH", "LOAD_SPECIAL"
+_DRAWS = {*dir(np.random.Generator), *dir(np.random.RandomState)} - {"beta", "gamma", "power"}
 
 
 class _Impure(BaseException):
@@ -57,7 +61,8 @@ def _value_of(formula: Callable[[int], Any], position: int) -> str:
 def _guard(frame: FrameType, event: str, callee: Any) -> None:
     if event == "call":
         is_ours = frame.f_globals.get("__name__", "").startswith("paceline.")
-        if is_ours or (_may_store(frame.f_code) and frame.f_code.co_name != "__len__"):
+        is_plain = all(isinstance(it, int | float | str | None) for it in frame.f_locals.values())
+        if is_ours or (_may_store(frame.f_code, is_plain) and frame.f_code.co_name != "__len__"):
             raise _Impure
     elif event == "c_call" and callee is not sys.setprofile:
         module = callee.__module__ or ""
@@ -66,7 +71,12 @@ def _guard(frame: FrameType, event: str, callee: Any) -> None:
 
 
 @lru_cache(256)
-def _may_store(code: CodeType) -> bool:
-    kinds = "STORE", "DELETE", "IMPORT"
-    stores = (it for it in dis.get_instructions(code) if it.opname.startswith(kinds))
-    return any("FAST" not in it.opname and it.argval not in code.co_cellvars for it in stores)
+def _may_store(code: CodeType, has_only_numbers: bool) -> bool:
+    """It counts what the profile hook does not see: `with`, `+=` on a list, and NumPy's draws."""
+    for step in dis.get_instructions(code):
+        name = step.opname
+        is_local = "FAST" in name or step.argval in code.co_cellvars
+        is_in_place = name.startswith("INPLACE") or (name == "BINARY_OP" and "=" in step.argrepr)
+        if (name.startswith(_STORES) and not is_local) or (is_in_place and not has_only_numbers):
+            return True
+    return not _DRAWS.isdisjoint(code.co_names)
