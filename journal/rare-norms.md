@@ -43,9 +43,12 @@ The first columns are the prediction over the true rate. "Low" starts at a fifti
 |---|---|---|---|---|---|---|---|---|
 | Release 0.10.0 | 0.04 | 0.00 | 0.88 | 0.61 | 0.00 | 2 | 2 | 2 |
 | Up to the largest | 0.97 | 1.01 | 1.00 | 1.01 | 1.01 | 1,000 | 9,950 | 9,950 |
-| Size | 0.97 | 1.01 | 1.00 | 1.01 | 1.01 | 2 | 9,950 | 9,950 |
+| **Size** | 0.97 | 1.01 | 1.00 | 1.01 | 1.01 | 2 | 9,950 | 9,950 |
 | Budget | 0.97 | 1.01 | 1.00 | 1.01 | 1.01 | 118 | 44 | 2,002 |
-| **Both** | 0.97 | 1.01 | 1.00 | 1.01 | 1.01 | 2 | 44 | 2,002 |
+| Both | 0.97 | 1.01 | 1.00 | 1.01 | 1.01 | 2 | 44 | 2,002 |
 
-**No rule on norms can do much better.** A spike of 1,000 in every 1,000 calm clocks is just what a right model gets from a label that rare. Whatever cuts the one biases the other, so there the user must say which it is, by giving a number.
+We first chose both. **The budget was a wrong guess,** which holds only in one dimension: clicks on distinct ids lie at right angles, so their norms add up to far more than the norm of their sum.
+With 26 ids in an example and one click in 2,000, an independent test saw the prediction fall to 0.14 of the true rate. The gap can reach the root of a clock's examples, which a push need not state. So we deleted the budget.
+
+**No rule on norms can do both.** Spikes of one size that recur are just what a right model gets from a rare label. Whatever cuts the one biases the other, so there the user must say which it is, by giving a number.
 We did not build a rule on directions. It needs a sketch of every round's sum, and in a large model the sketch's error would drown one label.

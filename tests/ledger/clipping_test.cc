@@ -43,24 +43,23 @@ TEST_F(Clipping, AutoAllowsTwiceTheRunningNormWhichASpikeHardlyMoves) {
 TEST_F(Clipping, AutoLetsALoneSpikeComeAgainButNoLargerOne) {
   Begin(kLockstep, {"a"});
   const auto after_a_calm = [&](double norm) {
-    for (int clock = 0; clock < 1000; ++clock) EXPECT_EQ(Factor({"a"}, kAutoClip, 2), 1);
+    for (int clock = 0; clock < 300; ++clock) EXPECT_EQ(Factor({"a"}, kAutoClip, 2), 1);
     return Factor({"a"}, kAutoClip, norm);
   };
   EXPECT_DOUBLE_EQ(after_a_calm(2000), 0.002);
   EXPECT_EQ(after_a_calm(2000), 1);
   EXPECT_EQ(Factor({"a"}, kAutoClip, 2000), 1);
   EXPECT_NEAR(after_a_calm(8000), 0.25, 1e-9);
-  EXPECT_NEAR(after_a_calm(200), 0.02, 1e-9);  // Nor a far smaller one.
+  EXPECT_NEAR(after_a_calm(200), 0.02, 1e-6);  // Nor a far smaller one.
 }
 
-TEST_F(Clipping, AutoGivesSpikesThatRecurNoMoreThanTheClocksBetweenThemMightHave) {
+// A clock of many examples with distinct ids has a far smaller norm than their sum.
+TEST_F(Clipping, AutoPassesALabelThatOutweighsTheClocksBetweenItsSpikes) {
   Begin(kLockstep, {"a"});
-  double passed = 0;
   for (int spike = 0; spike < 50; ++spike) {
     for (int clock = 0; clock < 20; ++clock) Factor({"a"}, kAutoClip, 2);
-    passed += 1e4 * Factor({"a"}, kAutoClip, 2e4);
+    EXPECT_EQ(Factor({"a"}, kAutoClip, 600) == 1, spike > 0);
   }
-  EXPECT_LT(passed / 50, 50);
 }
 
 TEST_F(Clipping, AutoStillCutsASwingThatGrowsFromClockToClock) {

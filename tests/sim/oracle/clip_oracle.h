@@ -10,24 +10,20 @@ namespace paceline::sim {
 class ClipOracle {
  public:
   // Of any round that clips. `limit` is twice the running norm.
-  void Judge(double norm, double factor, double limit, double share, bool is_automatic) {
+  void Judge(double norm, double factor, double limit, bool is_automatic) {
     constexpr double kSlack = 1 + 1e-9;
     const double clipped = norm * factor;
     if (is_automatic && limit > 0) {
       Require(clipped * kSlack >= std::min(norm, limit), "a norm was cut to below the limit");
       Require(clipped <= kSlack * std::max(limit, largest_), "a first spike was not cut");
-      Require(clipped <= kSlack * std::max(limit, unused_),
-              "spikes have got more than the other clocks might have");
       if (clipped > kSlack * limit) ++spikes_passed_;
     }
-    unused_ = std::max(unused_ + share * (norm <= limit ? 2 * norm : limit - clipped), 0.0);
     largest_ = std::max(largest_, norm);
   }
   int spikes_passed() const { return spikes_passed_; }
 
  private:
   double largest_ = 0;
-  double unused_ = 0;
   int spikes_passed_ = 0;
 };
 

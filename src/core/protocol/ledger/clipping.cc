@@ -20,9 +20,8 @@ using Round = pb::Clipping::Round;
 
 // The automatic clip is for swings, which grow from clock to clock. A rare label makes a lone spike
 // instead, and to cut each of those would teach the model that the label never comes. So a norm
-// that jumps out of a calm passes if one of its size did so before, and fell back at once. A
-// label's spikes only balance the clocks between them, so they get no more in all than those might
-// have had. See journal/rare-norms.md.
+// that jumps out of a calm passes if one of its size did so before, and fell back at once. See
+// journal/rare-norms.md.
 bool Jumps(double calm, double norm, double usual_limit) {
   return calm <= usual_limit && norm > usual_limit && norm > kJump * calm;
 }
@@ -33,7 +32,7 @@ double SpikeAllowed(const pb::Clipping& past, const Round& round) {
   const double norm = round.jumped() ? round.norm() : std::min(round.norm(), before.norm());
   const auto unlike = std::ranges::upper_bound(past.spikes(), kAlike * norm);
   if (unlike == past.spikes().begin()) return 0;
-  return std::min({norm, *std::prev(unlike), past.credit()});
+  return std::min(norm, *std::prev(unlike));
 }
 
 void NoteSpike(pb::Clipping& past, double norm) {
@@ -131,10 +130,6 @@ double ClipRound(pb::Clipping& past, const pb::Manifest& manifest, const pb::Squ
   const double factor = ClipFactor(manifest, norm, std::max(usual, spike));
   if (!scale.skipped.empty()) return factor;
   past.set_running_norm(running_norm);
-  if (rules >= kRulesWithRareNorms) {
-    const double earned = norm <= usual ? kAutoTimesRunningNorm * norm : usual - norm * factor;
-    past.set_credit(std::max(past.credit() + scale.share * earned, 0.0));
-  }
   Remember(past, round, usual);
   FollowNorm(past, norm * factor, scale.share);
   return factor;
@@ -142,7 +137,7 @@ double ClipRound(pb::Clipping& past, const pb::Manifest& manifest, const pb::Squ
 
 bool IsSound(const pb::Clipping& past) {
   const auto is_amount = [](double value) { return value >= 0 && std::isfinite(value); };
-  return is_amount(past.running_norm()) && is_amount(past.clocks()) && is_amount(past.credit()) &&
+  return is_amount(past.running_norm()) && is_amount(past.clocks()) &&
          std::ranges::all_of(past.spikes(), is_amount) && std::ranges::is_sorted(past.spikes()) &&
          std::ranges::all_of(past.rounds(), [&](const pb::Clipping::Round& round) {
            return is_amount(round.squared_norm()) && is_amount(round.norm()) &&
