@@ -26,6 +26,8 @@ A retry's limit does not use the measure, since it grows by itself.
 **Cost.** A worker that is steadily slow now sets the pace, as far as the bound says, also in a pass, where dropping it lost no data. Under a bound of 8, one of 1.5 s leaves a fleet of 0.1 s nine clocks for each of its steps, which is 60% of their pace.
 That was already so for one that had slowed by degrees, or had begun before the others. A wider bound or async hides it, and `status` names it.
 
+We first gave a reader its own pace too, and [one of 3 s then held the trainers](bugs/slow_reader_sets_the_trainers_pace.md). It gets none now if its batch would come again.
+
 ## Stalls
 
 [A second stall within a minute](judging-workers.md) got half a second, even if the first had been borne. On shared cores that gave up healthy workers after 0.7 to 0.9 s.

@@ -22,14 +22,18 @@ class UnlikePaces : public WorkerStory, public testing::WithParamInterface<int> 
     job_.emplace(world_, plan_);
     for (uint32_t i = 0; i < workers; ++i) {
       Habits habits = plan_.habits;
-      habits.step_time = DrawPace();
       if (i > 0 && random_.OneIn(3)) habits.sparse_percent = kPushesNothing;
+      DrawPace(habits);
       job_->StartWorker(fmt::format("w{}", i), habits);
     }
   }
 
-  Duration DrawPace() {
-    return random_.OneOf<Duration>({50ms, 100ms, 100ms, 700ms, 1500ms, 3500ms, 14s});
+  // A watcher whose batch would come again is promised no pace of its own.
+  void DrawPace(Habits& habits) {
+    const bool is_redone =
+        plan_.bound != kLockstep && habits.catches_up && (habits.redoes || plan_.pass_items > 0);
+    habits.step_time = random_.OneOf<Duration>({50ms, 100ms, 100ms, 700ms, 1500ms, 3500ms, 14s});
+    if (is_redone && habits.sparse_percent == kPushesNothing) habits.step_time = 100ms;
   }
 
   Worker& AnyWorker() { return worker(random_.Below(job_->workers().size())); }
@@ -110,7 +114,7 @@ class UnlikePaces : public WorkerStory, public testing::WithParamInterface<int> 
 TEST_P(UnlikePaces, KeepSaving) {
   StartFleet();
   LetPacesBeLearned();
-  AnyWorker().habits().step_time = DrawPace();
+  DrawPace(AnyWorker().habits());
   LetPacesBeLearned();
   const uint64_t while_learning = deaths();
   if (while_learning > 0) RunFor(1min);  // Until then, a worker that was given up gets half.
@@ -195,6 +199,21 @@ TEST_F(OwnPace, IsNotAWatchersEvenIfThatHasTrainedBefore) {
   const uint64_t trimmed = world_.counted("step trimmed");
   RunFor(10s);
   EXPECT_EQ(world_.counted("step trimmed"), trimmed);
+}
+
+TEST_F(OwnPace, OfASlowWatcherIsNotTheTrainers) {
+  plan_.habits.redoes = true;
+  Start(2);
+  Habits reads = plan_.habits;
+  reads.sparse_percent = kPushesNothing;
+  reads.step_time = 3s;
+  const Worker& watcher = job_->StartWorker("watcher", reads);
+  RunFor(30s);
+  const uint64_t saved = worker(0).saved();
+  const uint64_t watched = watcher.saved();
+  RunFor(60s);
+  EXPECT_GT(worker(0).saved() - saved, 0.7 * (60s / plan_.habits.step_time));
+  EXPECT_GT(watcher.saved(), watched);
 }
 
 using FirstStep = WorkerStory;

@@ -99,6 +99,15 @@ bool IsIdle(const WorkerEvidence& it) {
          it.time_on_task > std::max(least, kCyclesToPark * it.cycle);
 }
 
+// Its batch comes again, and its pace is not worth theirs.
+bool OnlyReadsBesideTrainers(const WorkerEvidence& it) {
+  const auto trains = [](const pb::WorkerRecord& worker) {
+    return worker.state() == pb::WorkerRecord::LIVE && worker.part().usual_batch() > 0;
+  };
+  return it.beat.worker().step_kind() == Beat::REDONE && it.record.part().only_watches() &&
+         std::ranges::any_of(it.state.workers(), trains);
+}
+
 // Of an open step that others wait for.
 bool MayBePassedOver(const WorkerEvidence& it) {
   static const double kUsualStuckTimeout = DefaultSettings().stuck_timeout();
@@ -112,8 +121,9 @@ bool MayBePassedOver(const WorkerEvidence& it) {
   const bool has_cost = it.waited > kLeastWaitToSurprise;
   const bool expendable = (beat.step_kind() == Beat::REDONE && (has_cost || !beat.opens_loop())) ||
                           (beat.step_kind() == Beat::SKIPPABLE && !IsStarting(it) && has_cost);
-  return expendable && it.time_on_task - it.allowance >
-                           std::max({least, kCyclesToPassOver * it.cycle, OwnPatience(it)});
+  const Duration taken = it.time_on_task - it.allowance;
+  return expendable && taken > std::max(least, kCyclesToPassOver * it.cycle) &&
+         (taken > OwnPatience(it) || OnlyReadsBesideTrainers(it));
 }
 
 // Of a worker that is heard, and that others have waited for.
