@@ -23,11 +23,6 @@ bool Descends(const pb::PromiseReply& reply, RoundId round, RoundId from) {
   return round == from;
 }
 
-bool IsGivenUp(const std::string& server, const pb::SlotMap& slot_map) {
-  const auto release = std::ranges::find(slot_map.releases(), server, &pb::Release::name);
-  return release != slot_map.releases().end() && release->away();
-}
-
 }  // namespace
 
 Recovery::Recovery(const CoordinatorConfig& config, const RecordKeeper& keeper, Host& host,
@@ -204,9 +199,7 @@ std::string Recovery::Obstacle(const RollCall& roll_call, const pb::GoOn& consen
   }
   if (!is_judged) return roll_call.objection();
   for (const auto& [name, node] : silent_next_) {
-    if (!roll_call.HasNoProof() || std::ranges::count(consent.without(), name) > 0 ||
-        IsGivenUp(name, record_.slot_map()))
-      continue;
+    if (!roll_call.HasNoProof() || std::ranges::count(consent.without(), name) > 0) continue;
     return fmt::format(
         "the new servers of a reshard to answer, since the job may have moved to them. Start {} on "
         "{}, or see `paceline go-on --help`",

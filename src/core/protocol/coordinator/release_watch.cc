@@ -120,11 +120,7 @@ void ReleaseWatch::Review() {
 // The roster has no server without a slot that this coordinator has never heard.
 bool ReleaseWatch::IsServer(const std::string& name) const {
   const auto is_it = [&](const pb::Node& node) { return node.name() == name; };
-  const auto is_in = [&](const pb::Layout::Shard& shard) {
-    return std::ranges::any_of(shard.replicas(), is_it);
-  };
-  return std::ranges::any_of(config_.next_layout.shards(), is_in) ||
-         roster_.FindServer(name) != nullptr || std::ranges::any_of(config_.spares, is_it) ||
+  return roster_.FindServer(name) != nullptr || std::ranges::any_of(config_.spares, is_it) ||
          std::ranges::any_of(std::views::join(config_.shards), is_it) ||
          std::ranges::any_of(keeper_.assignments(), is_it, &pb::Assignment::node);
 }
