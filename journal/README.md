@@ -148,19 +148,24 @@ The first three tell of the adapter up to 0.7.0, which guessed.
 
 ## The fixes of 0.11.0
 
+- [A factor for each clock](a-factor-for-each-clock.md)
+- [A worker's own pace](a-workers-own-pace.md)
 - [Rows keep their ages through a change](ages-through-a-change.md)
 - [The defaults read exactly, and push in 16 bits](exact-reads.md)
 - [When the old hosts forget a reshard](forgotten-reshards.md)
-- [Greet at once, and wait for the rest](patient-handshakes.md)
 - [No command grows with the job](large-commands.md)
 - [Leaving a loop commits nothing](loops-that-are-left.md)
+- [Greet at once, and wait for the rest](patient-handshakes.md)
 - [An automatic clip that spares rare labels](rare-norms.md)
 - [An old row that nobody has pushed to is not old](rare-rows-age.md)
+- [Releasing a spare, and retiring it](released-spares.md)
 - [Replacing an export beside a promotion](replacing-exports.md)
 - [Room for rounds and for copies](room-for-rounds.md)
 - [A schedule through launches, `drop_last` and changed functions](schedules-through-launches.md)
 - [A script's optimizer, and the one in force](scripts-optimizers.md)
+- [Waits and holds that end](waits-that-end.md)
 - [What a pass leaves out, and what it keeps out](what-a-pass-leaves-out.md)
+- [Three things that a script does not say](what-a-script-does-not-say.md)
 - [What is frozen, through launches](what-is-frozen.md)
 
 ## Being told, in 0.10.0

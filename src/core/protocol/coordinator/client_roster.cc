@@ -6,7 +6,6 @@
 #include <cmath>
 #include <utility>
 
-#include "core/protocol/ledger/clipping.h"
 #include "core/protocol/ledger/meetings.h"
 #include "core/protocol/ledger/settings.h"
 #include "core/protocol/ledger/weighing.h"
@@ -18,14 +17,9 @@ namespace paceline {
 namespace {
 
 // Whether the step may not be summed with its worker's next. A job's only worker trains as in
-// lockstep. And a round has one clip factor, while the gradients of two clocks may cancel. See
-// journal/a-factor-for-each-clock.md.
+// lockstep.
 bool GoesAlone(const pb::Step& step, const Ledger& ledger) {
   const pb::LedgerState& state = ledger.state();
-  if (step.clip_norm() > 0 &&
-      (!state.has_clipping() || 2 * NormOfClock(state.clipping()) > step.clip_norm())) {
-    return true;
-  }
   if (ledger.live().size() > 1 || WeightOf(step, state.shards()) == 0) return false;
   bool learns = false;
   ForEachPushedTable(state, step, [&](uint32_t, const pb::TableRecord& table) {
