@@ -130,12 +130,13 @@ def test_no_step_that_begins_after_an_exclusion_gets_its_rows(up, tmp_path):
 
 
 FROZEN = """
-import os, signal, sys, paceline
+import os, signal, sys, time, paceline
 with paceline.connect(name="frozen") as worker:
     for step, batch in worker.steps(paceline.FilePass("p", sys.argv[1], 5)):
         step.push().wait()
         print(flush=True)
         os.kill(os.getpid(), signal.SIGSTOP)
+        time.sleep(600)  # With another batch it would freeze again, perhaps before it has heard.
 """
 
 

@@ -166,6 +166,8 @@ def test_a_follower_waits_for_a_slow_credential_process(cluster, bucket, monkeyp
 def test_a_waiting_loop_times_out_if_a_new_object_cannot_be_read(cluster, bucket):
     bucket.put("clicks/a.txt", lines(0, 10))
     with cluster.connect("w") as worker:
+        for step, _ in worker.steps(paceline.FilePass("loads botocore", bucket / "clicks", 10)):
+            step.push()
         files = paceline.FilePass("p", bucket / "clicks", 10, wait=math.inf)
         loop = worker.steps(files, timeout=4)
         next(loop)[0].push()
