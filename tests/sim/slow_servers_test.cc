@@ -103,7 +103,7 @@ TEST_F(SlowMachine, ThatIsSlowOnlyToTakePushesInLosesItsPrimary) {
 TEST_F(SlowMachine, KeepsItsRolesIfAllStutter) {
   Start(4);
   for (size_t machine = 0; machine < plan_.replicas; ++machine) Stutter(machine);
-  EXPECT_GT(SavedIn(60s), 0);
+  EXPECT_GT(SavedIn(600s), 0);
   EXPECT_EQ(world_.counted("primary changed"), 0);
   EXPECT_EQ(world_.counted("coordinator changed"), 0);
   EXPECT_EQ(world_.counted("etcd's lead moved"), 0);

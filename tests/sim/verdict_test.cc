@@ -53,6 +53,10 @@ Trait Usually(Duration cycle) {
 void OpensLoop(Case& one) { one.worker.set_opens_loop(true); }
 void Unawaited(Case& one) { one.it.waited.reset(); }
 void Starting(Case& one) { one.record.set_has_pushed(false); }
+void HasPushedItsFirst(Case& one) {
+  one.worker.mutable_totals()->set_steps(1);
+  one.worker.set_wanted_clock(1);
+}
 void Parked(Case& one) { one.record.set_state(pb::WorkerRecord::PARKED); }
 void Complains(Case& one) { one.it.complaint = "it cannot reach a"; }
 void Uploads(Case& one) {
@@ -143,6 +147,10 @@ TEST(Verdict, OnAStep) {
             {"a loop's first", {OpensLoop}, 2s, "its step had taken 2.0 s, and others waited"},
             {"lost", {Is(Beat::SKIPPABLE)}, 2s, "its step had taken 2.0 s, and others waited"},
             {"first", {Is(Beat::SKIPPABLE), Starting}, 120s, "others waited 120.0 s for one step"},
+            {"first, and on its way",
+             {Is(Beat::SKIPPABLE), Starting, HasPushedItsFirst},
+             120s,
+             "others waited 120.0 s for one step"},
             {"without catch-up", {Is(Beat::EVERY_CLOCK)}, 10s, stuck},
             {"in lockstep", {Is(&E::lockstep)}, 10s, stuck},
             {"at an unknown pace", {With(&E::cycle, 0s)}, 10s, stuck},

@@ -59,7 +59,7 @@ if [[ ${1:-} == --give-up ]]; then
   rm "$(grep -oP 'No run starts until \K\S+' run.log)" || exit 10
   expected=1
 else
-  bash -c "exec $(grep -oP "run '\K[^']+(?=NODE)" run.log) n1" &>host.log &
+  bash -c "exec $(grep -oP "run '\K[^']+(?=HOST)" run.log) $(cat "$(grep -oP -m1 'its line of \K[^,]+' run.log)")" &>host.log &
   host=$!
   bash -c "$(grep -oP "then '\K[^']+" run.log | sed 's/ --keep/ --timeout 120&/')" || exit 10
   kill "$host" && wait "$host"
